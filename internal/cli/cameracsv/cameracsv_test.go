@@ -2,6 +2,7 @@ package cameracsv
 
 import (
 	"encoding/csv"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -168,4 +169,22 @@ func TestExportChangesNoStoredCamera(t *testing.T) {
 	}
 	_, err := parseCameras("id,name\na,Caf\uFFFD", "utf-8", stored)
 	require.ErrorContains(t, err, "row 2, column B")
+}
+
+func TestEveryImportableRowIsAnErrorAboveTheHeader(t *testing.T) {
+	for _, name := range []string{"Gate", "#1 Gate", "# 1 Gate", "#", `5" dome`, `"Gate" north`, `"a,b"`, "\"a\nb\"", "a;b|c"} {
+		for header, rows := range map[string][]string{
+			"name,id,main_url": {name + ",new,rtsp://a", name + ";new;\u00a0RTSP://a"},
+			"name,id,priority": {name + ",stored,high", name + `, "stored" ,high`, name + "\tstored\thigh"},
+			"id,name,priority": {"stored," + name + ",high", "stored;" + name + ";high"},
+		} {
+			for _, cameraRow := range rows {
+				for _, layout := range []string{"%s\n%s\n", "# title\n\n%s\n%s\n", "\"title\n%s\nend\"\n%s\n"} {
+					text := fmt.Sprintf(layout, cameraRow, header)
+					_, err := parseCameras(text, "utf-8", api.Camera{ID: "stored"})
+					assert.ErrorContains(t, err, "it is a camera above the header", "%q", text)
+				}
+			}
+		}
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
@@ -38,6 +37,8 @@ type row struct {
 	fieldCount int
 	// rawCells are the fieldCount cells before trimming.
 	rawCells []string
+	// text has the lines of the row as they are in the file.
+	text string
 }
 
 func (r row) getCell(index int) string {
@@ -52,11 +53,28 @@ var streamURLCell = regexp.MustCompile(`(?i)(^|[` + delimiters + `])[ "]*rtsps?:
 
 func (r row) hasStreamURL() bool { return slices.ContainsFunc(r.cells, streamURLCell.MatchString) }
 
-// isComment does not take a camera whose name starts with # for a comment, although sorting puts it above the header.
 func (r row) isComment(isAboveHeader bool) bool {
-	first := r.getCell(0)
-	return strings.HasPrefix(first, "#") &&
-		(len(r.cells) == 1 || isAboveHeader && (strings.HasPrefix(first, "# ") || !r.hasStreamURL()))
+	return strings.HasPrefix(r.getCell(0), "#") && (len(r.cells) == 1 || isAboveHeader)
+}
+
+// mayBeCamera reports whether the row has what every importable row has: a stream URL, or a stored camera's ID in
+// column idIndex. It reads r.text with every delimiter, so no parse error or # hides either.
+func (r row) mayBeCamera(idIndex int, storedByID map[string]api.Camera) bool {
+	hasQuotes := strings.Contains(r.text, `"`) // They make a cell's index ambiguous.
+	for line := range strings.Lines(r.text) {
+		if idIndex == 0 && strings.HasPrefix(strings.TrimLeft(line, ` "`), "# ") { // No ID starts with #.
+			continue
+		}
+		for _, delimiter := range delimiters {
+			for index, cell := range strings.Split(line, string(delimiter)) {
+				cell = trimCell(strings.ReplaceAll(cell, `"`, ""))
+				if _, isStored := storedByID[cell]; isStored && (index == idIndex || hasQuotes) || streamURLCell.MatchString(cell) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // Read parses a file in the named encoding, which a byte order mark overrides.
@@ -73,7 +91,11 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 	table := &Table{header: names}
 	var earlierHeader row // It only labels the columns, unless rows follow it.
 	for data, err := range iterateRows(text, delimiter) {
-		switch isAboveHeader := data.number < names.number; {
+		isAboveHeader := data.number < names.number
+		if isAboveHeader {
+			table.titleRows = append(table.titleRows, data)
+		}
+		switch {
 		case err != nil && !isAboveHeader:
 			return nil, err
 		case len(data.cells) == 0, data.isComment(isAboveHeader), slices.Equal(data.cells, names.cells):
@@ -85,7 +107,6 @@ func Read(input io.Reader, encodingName string) (*Table, error) {
 		case isAboveHeader && earlierHeader.number != 0:
 			return nil, newSecondHeaderError(earlierHeader, names)
 		case isAboveHeader:
-			table.titleRows = append(table.titleRows, data)
 		case len(table.rows) == api.MaxBatchSize:
 			return nil, fmt.Errorf("the file has more than %d cameras: split it", api.MaxBatchSize)
 		default:
@@ -151,12 +172,14 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 	return func(yield func(row, error) bool) {
 		reader := csv.NewReader(strings.NewReader(text))
 		reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-		getLines := sync.OnceValue(func() []string { return strings.Split(text, "\n") })
 		for innerLineCount, proceed := 0, true; proceed; {
+			startOffset := reader.InputOffset()
 			cells, err := reader.Read()
+			rowText := strings.TrimLeft(text[startOffset:reader.InputOffset()], "\n")
 			if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 				number := parseError.StartLine - innerLineCount
-				proceed = yield(row{number: number, cells: getLines()[parseError.StartLine-1:][:1]}, &CellError{
+				firstLine, _, _ := strings.Cut(rowText, "\n")
+				proceed = yield(row{number: number, cells: []string{firstLine}, text: rowText}, &CellError{
 					Row: number, Column: len(cells) + 1,
 					Message: `a quotation mark is unmatched: enclose the whole cell in " and write each inner one as ""`,
 				})
@@ -173,7 +196,7 @@ func iterateRows(text string, delimiter rune) iter.Seq2[row, error] {
 					cellCount = index + 1
 				}
 			}
-			proceed = yield(row{number, cells[:cellCount], len(cells), rawCells}, nil)
+			proceed = yield(row{number, cells[:cellCount], len(cells), rawCells, rowText}, nil)
 		}
 	}
 }

@@ -44,9 +44,9 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 	}
 	idIndex, firstRows := t.header.findIndex(idColumn), map[string]int{}
 	for _, data := range t.titleRows {
-		if _, exists := existingByID[data.getCell(idIndex)]; exists || data.hasStreamURL() {
+		if data.mayBeCamera(idIndex, existingByID) {
 			cellErrors = append(cellErrors, &CellError{Row: data.number, Message: fmt.Sprintf(
-				"it is a camera above the header in row %d: move the header up, or start a title with # and a space",
+				"it is a camera above the header in row %d: move the header up, or delete the row",
 				t.header.number)})
 		}
 	}
