@@ -53,7 +53,7 @@ func (c *ExportCommand) exportCase(ctx context.Context, s *Session, query url.Va
 	}
 	verified, err := evidence.VerifyCase(file.Name(), key)
 	if err != nil {
-		return err
+		return download.wrapVerificationError(err)
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err

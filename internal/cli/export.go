@@ -52,9 +52,13 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 	}
 	query := apiclient.BuildRangeQuery(c.Start.value, c.getEnd())
 	if strings.Contains(c.Camera, ",") {
-		return c.exportCase(ctx, s, query, key)
+		return restartIfPartsDiffer(func() error { return c.exportCase(ctx, s, query, key) })
 	}
-	result, err := c.exportCamera(ctx, s, query, key)
+	var result exportResult
+	err = restartIfPartsDiffer(func() (err error) {
+		result, err = c.exportCamera(ctx, s, query, key)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -121,7 +125,7 @@ func (c *ExportCommand) exportCamera(ctx context.Context, s *Session, query url.
 		return result, err
 	}
 	if err := result.Manifest.CheckVideo(digester.GetDigest()); err != nil {
-		return result, err
+		return result, download.wrapVerificationError(err)
 	}
 	return result, errors.Join(videoFile.CloseAtomicallyReplace(), manifestFile.CloseAtomicallyReplace())
 }

@@ -25,16 +25,44 @@ const (
 	resumeTimeout = time.Minute
 	// minRereadRate is the lowest expected rate, in bytes a second, at which a gateway reads the part that it omits.
 	minRereadRate = 5 << 20
+	// maxRestartCount is how often an export starts again from offset 0 after errPartsDiffer.
+	maxRestartCount = 2
 )
 
+var errPartsDiffer = errors.New("the recording changed while the download was interrupted")
+
 // resumableDownload continues an export after interruptions. The manifest's hash covers the whole video, so a recording
-// that changed in between fails the verification.
+// that changed in between fails the verification. See restartIfPartsDiffer.
 type resumableDownload struct {
 	client                *apiclient.Client
 	path, offsetParameter string
 	query                 url.Values
 	// offset is the number of bytes that the receiver has stored.
 	offset int64
+	// hasResumed is true once a response has been requested from an offset above 0.
+	hasResumed bool
+}
+
+// restartIfPartsDiffer repeats export after errPartsDiffer, since late frames can change bytes that it had received.
+func restartIfPartsDiffer(export func() error) error {
+	for restartCount := 0; ; restartCount++ {
+		err := export()
+		if !errors.Is(err, errPartsDiffer) {
+			return err
+		}
+		if restartCount == maxRestartCount {
+			return fmt.Errorf("no file was written: repeat the command (%w)", err)
+		}
+		printNote("Starting again, because %v.", errPartsDiffer)
+	}
+}
+
+// wrapVerificationError adds errPartsDiffer to the failed verification of a file that several responses have written.
+func (d *resumableDownload) wrapVerificationError(err error) error {
+	if d.hasResumed {
+		return fmt.Errorf("%w: %w", errPartsDiffer, err)
+	}
+	return err
 }
 
 // receiveAll passes responses to receive until it succeeds, fails to write a file or returns a backoff.PermanentError.
@@ -69,6 +97,7 @@ func (d *resumableDownload) receiveAll(ctx context.Context, receive func(*http.R
 func (d *resumableDownload) receiveResponse(ctx context.Context, receive func(*http.Response) error) error {
 	client := d.client.WithExtraTimeout(time.Duration(d.offset/minRereadRate) * time.Second)
 	defer client.Close()
+	d.hasResumed = d.hasResumed || d.offset > 0
 	d.query.Set(d.offsetParameter, strconv.FormatInt(d.offset, 10))
 	response, err := client.Open(ctx, d.path, d.query)
 	if err != nil {
