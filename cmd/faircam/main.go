@@ -77,6 +77,7 @@ func buildParserOptions(ctx context.Context) []kong.Option {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Configuration(node.LoadConfigFile),
+		kong.PostBuild(trimListFlags),
 		kong.PostBuild(addNodeEnvironmentVariables),
 	}
 }
