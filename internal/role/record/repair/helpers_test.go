@@ -193,7 +193,9 @@ func (c *testCluster) waitForCopies(camera string, ranges ...copyRange) {
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		assert.Equal(t, expected, c.countCopies(camera))
 		for name, member := range c.members {
-			assert.Zero(t, member.repairer.GetReport().PendingBytes, name)
+			if report := member.repairer.GetReport(); report.RoundStartedAt != 0 { // A test may start only some repairers.
+				assert.Zero(t, report.PendingBytes, name)
+			}
 		}
 	}, waitTimeout, 100*time.Millisecond)
 }
