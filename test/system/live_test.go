@@ -3,6 +3,7 @@ package system
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"io"
 	"net/http"
 	"os/exec"
@@ -109,4 +110,27 @@ func TestLiveSocketFollowsAFailover(t *testing.T) {
 	receiveUntil(time.Now().Add(time.Second))
 	started.GetNode(clitest.RunJSON[api.Camera](admin, "camera", "show", clitest.FirstCamera).Owner).Kill()
 	receiveUntil(time.Now().Add(time.Second))
+
+	// An error says whether the subscription continues.
+	readIsOpen := func(id int) bool {
+		for {
+			var notice struct {
+				ID     int    `json:"id"`
+				Error  string `json:"error"`
+				IsOpen bool   `json:"is_open"`
+			}
+			kind, message, err := socket.Read(ctx)
+			require.NoError(t, err)
+			if kind == websocket.MessageText {
+				require.NoError(t, json.Unmarshal(message, &notice))
+			}
+			if notice.ID == id && notice.Error != "" {
+				return notice.IsOpen
+			}
+		}
+	}
+	require.NoError(t, socket.Write(ctx, websocket.MessageText, []byte(`{"subscribe":{"id":8,"camera":"unknown"}}`)))
+	require.False(t, readIsOpen(8))
+	started.GetNode(clitest.RunJSON[api.Camera](admin, "camera", "show", clitest.FirstCamera).Owner).Kill()
+	require.True(t, readIsOpen(7))
 }

@@ -39,6 +39,8 @@ type socketNotice struct {
 	Description []byte  `json:"description,omitempty"`
 	Error       string  `json:"error,omitempty"`
 	Status      int     `json:"status,omitempty"`
+	// IsOpen is true for an error that leaves the subscription in effect.
+	IsOpen bool `json:"is_open,omitempty"`
 }
 
 type socketStream struct {
@@ -224,7 +226,8 @@ func (l *liveSocket) sendFrame(ctx context.Context, id uint32, stream *socketStr
 
 func (l *liveSocket) sendError(ctx context.Context, id uint32, err error) error {
 	problem := convertError(err)
-	return l.sendNotice(ctx, socketNotice{ID: &id, Error: problem.Detail, Status: problem.Status})
+	_, isOpen := l.streams[id]
+	return l.sendNotice(ctx, socketNotice{ID: &id, Error: problem.Detail, Status: problem.Status, IsOpen: isOpen})
 }
 
 func (l *liveSocket) sendNotice(ctx context.Context, notice socketNotice) error {

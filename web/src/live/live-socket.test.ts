@@ -30,12 +30,13 @@ test('after a failure, a connection that the browser delays is not aborted', asy
 });
 
 test.each([
-  [404, 2],
-  [503, 1],
-])('after status %i, the subscription has been sent %i times', async (status, expectedCount) => {
+  [{ status: 404 }, 2],
+  [{ status: 503 }, 2],
+  [{ status: 503, is_open: true }, 1],
+])('after the error %j, the subscription has been sent %i times', async (fields, expectedCount) => {
   const [connection] = await startSubscription();
   connection?.onopen?.();
-  connection?.onmessage?.({ data: JSON.stringify({ id: 1, error: 'no video', status }) });
+  connection?.onmessage?.({ data: JSON.stringify({ id: 1, error: 'no video', ...fields }) });
   for (let count = 0; count < 5; count++) {
     vi.advanceTimersByTime(SECOND);
     connection?.onmessage?.({ data: '{}' });

@@ -33,7 +33,8 @@ interface ControlMessage {
   codec?: string;
   description?: string;
   error?: string;
-  status?: number;
+  /** True if error leaves the subscription in effect. */
+  is_open?: boolean;
 }
 
 /** False while connections fail before they open, as behind a proxy that does not pass WebSockets. */
@@ -95,11 +96,11 @@ function connectSocket(): void {
   };
 }
 
-function handleControlMessage({ id = 0, codec, description = '', error, status }: ControlMessage): void {
+function handleControlMessage({ id = 0, codec, description = '', error, is_open }: ControlMessage): void {
   const subscriber = subscribers.get(id);
   if (error) subscriber?.onError(error);
-  // Status 503 reports silence. Any other has ended the subscription, and its cause, such as a removal, may end too.
-  if (error && subscriber && status !== 503) {
+  // The cause that ended the subscription, such as a removal or a partition, may end too.
+  if (error && subscriber && !is_open) {
     setTimeout(() => {
       if (subscribers.has(id)) sendSubscription(subscriber, id);
     }, RESUBSCRIBE_DELAY_MS);
