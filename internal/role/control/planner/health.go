@@ -128,6 +128,12 @@ func isReceiveLate(session cluster.SessionReport) bool {
 	return session.ReceiveDelay > lateReceiveDelay
 }
 
+// isOffline reports whether a session has had no video for longer than all nodes take to report a shared fault. Such a
+// camera loads no uplink, and says nothing about a fault of its site that begins later.
+func isOffline(session cluster.SessionReport) bool {
+	return session.ReceiveDelay > recentWindow && (!session.IsConnected || session.IsSilent)
+}
+
 func (s *State) isStorageLate(session cluster.SessionReport) bool {
 	return session.StorageWait > s.waitLimit && s.now.Sub(s.cameras[session.Camera].lackedQuorumAt) > recentWindow
 }
@@ -324,7 +330,7 @@ func (s *State) findLateCameras() {
 				continue
 			}
 			n.lateCameras = append(n.lateCameras, c)
-			if isReceiveLate(session) && !c.isAtFault {
+			if isReceiveLate(session) && !c.isAtFault && !isOffline(session) {
 				c.site.lateBitrate += c.getBitrate()
 				c.site.lateBitrates[n] += c.getBitrate()
 			}

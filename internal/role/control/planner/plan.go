@@ -57,11 +57,13 @@ func Plan(state *State, reports map[string]Report, now time.Time) []Change {
 	state.assessNodes(reports)
 	state.replaceLostOwners()
 	state.decideTrials()
+	state.testReceivingStandbys()
 	state.returnUntestedCameras()
 	state.maintainStandbys()
 	state.evacuateNodes()
 	if !state.isOverloaded {
-		state.testLateCameras()
+		state.testLateCameras(false)
+		state.testLateCameras(true)
 		state.rebalanceNodes()
 	}
 	return state.takeChanges()
@@ -156,14 +158,15 @@ func (s *State) evacuateNodes() {
 	}
 }
 
-// testLateCameras starts trials for the late cameras of the nodes that keep their other cameras.
-func (s *State) testLateCameras() {
+// testLateCameras starts trials for the late cameras of the nodes that keep their other cameras. The call for
+// offline cameras comes second, so that they get only the budget that the others leave.
+func (s *State) testLateCameras(testsOfflineCameras bool) {
 	for _, n := range s.nodes {
 		if n.isDead || n.needsEvacuation() {
 			continue
 		}
 		for _, c := range n.lateCameras {
-			if c.owner != n || c.trial != nil || c.backoff.isActive(s.now) {
+			if c.owner != n || c.trial != nil || c.backoff.isActive(s.now) || isOffline(n.sessions[c]) != testsOfflineCameras {
 				continue
 			}
 			// A second session would add to the load of a site's congested uplink. A disconnected camera adds none.

@@ -41,6 +41,7 @@ type simulatedCamera struct {
 
 	allowsOneSession            bool
 	offlineUntil, halfOpenUntil float64
+	unreachableFrom             *simulatedNode
 	// isFaulty marks a camera that has a fault of its own, and victimSince one whose owner has had one.
 	isFaulty    bool
 	victimSince float64
@@ -309,7 +310,7 @@ func (s *simulation) updateConnection(session *simulatedSession) {
 			s.releaseSession(session)
 		}
 	}
-	switch isReachable := s.now >= c.offlineUntil && c.site >= n.cutSiteCount; {
+	switch isReachable := s.now >= c.offlineUntil && c.site >= n.cutSiteCount && n != c.unreachableFrom; {
 	case !isReachable:
 		session.disconnect(s.now)
 		if s.now >= session.dialAt {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
@@ -17,6 +18,22 @@ func (s *State) maintainStandbys() {
 		s.assignStandby(c)
 		if c.standby != nil && c.trial == nil && c.owner.isAlive() {
 			s.replaceImpairedStandby(c)
+		}
+	}
+}
+
+// testReceivingStandbys starts a trial at each standby that receives a camera whose owner has no session, as
+// when the camera allows only one. The trial opens no session, so no budget, backoff or other trial delays it.
+func (s *State) testReceivingStandbys() {
+	for _, c := range s.criticalCameras {
+		if c.standby == nil || c.trial != nil && c.trial.node == c.standby || !c.owner.isAlive() {
+			continue
+		}
+		owned, standing := c.owner.sessions[c], c.standby.sessions[c]
+		if isReceiveLate(owned) && !owned.IsConnected && !owned.IsBackpressured && standing.IsConnected &&
+			standing.ReceiveDelay < cluster.MaxTimelyDelay && c.standby.isAlive() && !c.standby.isFailing &&
+			(!c.standby.isLeaving || !c.owner.isLeaving) {
+			s.startTrial(c, &trial{node: c.standby, purpose: purposeLateCamera})
 		}
 	}
 }
