@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -97,6 +99,13 @@ type LaneStatus struct {
 	BlindCause       BlindCause    `cbor:"BlindCause,omitempty"`
 	// DisarmedUntil is that of the camera in the view of the lane's node.
 	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil,omitempty"`
+	// SettingsChecksum is ComputeAnalysisChecksum in that view, or zero from release 050efbe.
+	SettingsChecksum uint32 `cbor:"SettingsChecksum,omitempty"`
+}
+
+// ComputeAnalysisChecksum identifies the fields that decide what raises an alert.
+func (s *CameraSpec) ComputeAnalysisChecksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, s.Detector, s.Zones, s.ZoneSettings, s.Detection))
 }
 
 // BlindCause says why a camera cannot see an intrusion. It is empty for a camera that can.

@@ -85,6 +85,8 @@ type Lane struct {
 	sceneCopy     sceneCopyState
 	blindCause    cluster.BlindCause // as of the last picture
 
+	settingsChecksum uint32 // see cluster.LaneStatus
+
 	analyzedCount  uint64
 	skipCounts     map[string]uint64 // includes detector.NotSampled
 	newestAnalyzed clock.Time
@@ -172,7 +174,7 @@ func (l *Lane) Update(camera cluster.Camera) {
 	if !reflect.DeepEqual(previous, next) { // It can accept another view.
 		l.sceneCopy.copiedAt = time.Time{}
 	}
-	l.camera = camera
+	l.camera, l.settingsChecksum = camera, next.ComputeAnalysisChecksum()
 	if l.pool != nil {
 		l.pool.configureFlow(camera)
 	}

@@ -23,14 +23,16 @@ func (downOwnerView) GetNode(name string) (cluster.Node, bool) {
 	return cluster.Node{Name: name, Address: name, DownSince: 1}, true
 }
 
-func TestLaneThatHasMissedAnArmingIsUnhealthy(t *testing.T) {
+func TestLaneThatHasMissedAnArmingOrNewZonesIsUnhealthy(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		network := nodetest.NewMemoryNetwork(t)
 		capture, gateway := network.NewEnv(t, testCamera.Owner, cluster.RoleCapture), network.NewEnv(t, "gateway", cluster.RoleGateway)
 		disarmedUntil := map[int]clock.Time{0: gateway.Clock.Now().Add(time.Minute)}
 		captureapi.GetCameraStatus.Handle(capture.Server, rpc.FromGateway,
 			func(context.Context, captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
-				return []cluster.CameraStatus{{Camera: testCamera.ID, Analysis: cluster.LaneStatus{Healthy: true, DisarmedUntil: disarmedUntil}}}, nil
+				return []cluster.CameraStatus{{Camera: testCamera.ID, Analysis: cluster.LaneStatus{
+					Healthy: true, DisarmedUntil: disarmedUntil, SettingsChecksum: testCamera.Spec.ComputeAnalysisChecksum(),
+				}}}, nil
 			})
 		cameras, camera := NewCameras(downOwnerView{}, gateway.Clock, gateway.Client), testCamera
 		getState := func() string { return cameras.GetStatus(t.Context(), &camera).GetAnalysisState() }
@@ -40,5 +42,7 @@ func TestLaneThatHasMissedAnArmingIsUnhealthy(t *testing.T) {
 		require.Equal(t, api.AnalysisUnhealthy, getState())
 		time.Sleep(2 * time.Minute)
 		require.Equal(t, api.AnalysisHealthy, getState(), "the disarm has ended for the lane too")
+		camera.Spec.Zones = []cluster.Zone{{{0, 0}, {1, 0}, {1, 1}}}
+		require.Equal(t, api.AnalysisUnhealthy, getState())
 	})
 }

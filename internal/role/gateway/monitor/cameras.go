@@ -121,20 +121,23 @@ func (c *Cameras) collectStatuses(ctx context.Context, cameras []*cluster.Camera
 		reporters := listReporters(camera)
 		live[index] = selectStatus(camera, reports[reporters[0]][camera.ID], reports[reporters[1]][camera.ID])
 		if owner, _ := c.control.GetNode(camera.Owner); owner.DownSince != 0 {
-			live[index].markMissedArming(c.clock.Now())
+			live[index].markOutdatedLane(c.clock.Now())
 		}
 	}
 	return live
 }
 
-// markMissedArming makes the lane of an owner that is cut off from control unhealthy, if it takes an armed zone for disarmed.
-func (c *Camera) markMissedArming(now clock.Time) {
-	for zone, until := range c.Status.Analysis.DisarmedUntil {
-		if c.Status.Analysis.Healthy && until > now && c.DisarmedUntil[zone] <= now {
-			c.Status = new(*c.Status)
-			c.Status.Analysis.Healthy, c.Status.Analysis.Message = false, fmt.Sprintf("capture node %s cannot reach control and "+
-				"raises no alerts in a zone that has been armed since: reconnect it, or start another capture node", c.Owner)
-		}
+// markOutdatedLane makes the lane of an owner that is cut off from control unhealthy, if it has missed an arming or new settings.
+func (c *Camera) markOutdatedLane(now clock.Time) {
+	lane := &c.Status.Analysis
+	isOutdated := lane.SettingsChecksum != 0 && lane.SettingsChecksum != c.Spec.ComputeAnalysisChecksum()
+	for zone, until := range lane.DisarmedUntil {
+		isOutdated = isOutdated || until > now && c.DisarmedUntil[zone] <= now
+	}
+	if lane.Healthy && isOutdated {
+		c.Status = new(*c.Status)
+		c.Status.Analysis.Healthy, c.Status.Analysis.Message = false, fmt.Sprintf("capture node %s cannot reach control, and has "+
+			"missed an arming or a change of the zones or the detector: reconnect it, or start another capture node", c.Owner)
 	}
 }
 
