@@ -24,3 +24,9 @@ The tombstones share the limit of 10,000 with those of deleted users and tokens.
 ## Tests
 
 `TestRestoreKeepsNeitherAReleasedHoldNorItsLoss` and `TestHoldOfAForgottenCameraDoesNotReturn`.
+
+## Between the pruning and the tombstone
+
+A third operator tester, a model, lost the control machines after a removed camera's last epoch was pruned, and before the next full audit forgot it. No record node had the camera or a
+tombstone then, so the hold returned with a false `video_lost`. The tombstone is now written in the transaction that removes the last epoch or hold.
+`TestReleasedHoldOfAPrunedCameraThatIsNotForgottenYetDoesNotReturn` shows it.

@@ -17,6 +17,14 @@ func (c *controller) storeCameraTombstone(camera *cluster.Camera) {
 	}
 }
 
+// noteEmptyCamera stores the tombstone of a removed camera as soon as it has neither an epoch nor a hold. No record node
+// has the camera from then on, and it is forgotten only later.
+func (c *controller) noteEmptyCamera(camera *cluster.Camera) {
+	if camera.RemovedAt != 0 && len(camera.Epochs)+len(camera.Holds) == 0 && !isPlaceholder(camera) {
+		c.storeCameraTombstone(camera)
+	}
+}
+
 func (c *controller) applyCameraTombstone(id string) {
 	copyID := getAccessCopyID(getDocumentID(&controlclient.Document{Kind: cameraTombstoneKind, Key: id}))
 	if document, exists := c.documents[copyID]; exists {

@@ -168,7 +168,7 @@ func (c *controller) releaseHold(request *controlclient.HoldRequest) *controlcli
 	camera, err := c.copyCamera(request.Camera)
 	if remaining := deleteHold(camera.Holds, request.Hold.ID); len(remaining) != len(camera.Holds) {
 		camera.Holds, camera.ReleasedHolds = remaining, appendReleasedHold(camera.ReleasedHolds, request.Hold.ID)
-		c.storeCamera(camera)
+		c.noteEmptyCamera(c.storeCamera(camera))
 	}
 	return err
 }

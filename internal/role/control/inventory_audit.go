@@ -251,7 +251,7 @@ func (c *controller) applyAudit(audit *inventoryAudit) (isComplete bool) {
 		revised := audit.revised[0]
 		if stored := c.cameras[revised.ID]; stored != nil && stored.Revision == revised.Revision {
 			c.logNewLosses(stored, &revised)
-			c.storeCamera(revised)
+			c.noteEmptyCamera(c.storeCamera(revised))
 		} else {
 			schedule.requestedCameras[revised.ID] = true
 		}
