@@ -2,7 +2,9 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -38,5 +40,28 @@ func ParseZoneSettings(text string) (settings []ZoneSettings, err error) {
 		return nil, fmt.Errorf(
 			`%w: use a JSON list such as [{"name":"Track","schedule":[{"days":["mon"],"start":"05:00","end":"01:00"}]}]`, err)
 	}
+	if rest := strings.TrimSpace(text[decoder.InputOffset():]); rest != "" {
+		return nil, fmt.Errorf("%.40q follows the list: put the settings of all zones in one JSON list", rest)
+	}
 	return settings, nil
+}
+
+// ParseZones reads a JSON list of polygons. Unlike json.Unmarshal, it refuses a point that is not two numbers.
+func ParseZones(text string) (zones []Zone, err error) {
+	invalid := errors.New("use a JSON list of polygons of [x, y] points, such as [[[0,0],[1,0],[1,0.5]]]")
+	var polygons [][][]*float64
+	if json.Unmarshal([]byte(text), &polygons) != nil {
+		return nil, invalid
+	}
+	for _, polygon := range polygons {
+		zone := make(Zone, len(polygon))
+		for index, point := range polygon {
+			if len(point) != 2 || slices.Contains(point, nil) {
+				return nil, invalid
+			}
+			zone[index] = [2]float64{*point[0], *point[1]}
+		}
+		zones = append(zones, zone)
+	}
+	return zones, nil
 }

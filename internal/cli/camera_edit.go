@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -43,8 +42,10 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 		return fmt.Errorf("camera %q is removed: give --main-url to admit it again", c.ID)
 	case !isNew && err != nil:
 		return err
-	case c.Zones != "" && json.Unmarshal([]byte(c.Zones), &spec.Zones) != nil:
-		return fmt.Errorf("--zones %q is invalid: use a JSON list of polygons, such as [[[0,0],[1,0],[1,0.5]]]", c.Zones)
+	case c.Zones != "":
+		if spec.Zones, err = api.ParseZones(c.Zones); err != nil {
+			return fmt.Errorf("--zones %q is invalid: %w", c.Zones, err)
+		}
 	}
 	if spec.Password, err = c.readPassword(ctx); err != nil {
 		return err

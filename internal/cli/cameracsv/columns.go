@@ -145,24 +145,12 @@ func parsePassword(camera *fields, text string) error {
 	return nil
 }
 
-func parseZones(camera *fields, text string) error {
-	invalid := errors.New("use a JSON list of polygons of [x, y] points, such as [[[0,0],[1,0],[1,0.5]]]")
-	var polygons [][][]float64
+func parseZones(camera *fields, text string) (err error) {
 	camera.Zones = nil
-	if text != "" && json.Unmarshal([]byte(text), &polygons) != nil {
-		return invalid
+	if text != "" {
+		camera.Zones, err = api.ParseZones(text)
 	}
-	for _, polygon := range polygons {
-		zone := make(api.Zone, len(polygon))
-		for index, point := range polygon {
-			if len(point) != 2 {
-				return invalid
-			}
-			zone[index] = [2]float64(point)
-		}
-		camera.Zones = append(camera.Zones, zone)
-	}
-	return nil
+	return err
 }
 
 func parseZoneSettings(camera *fields, text string) (err error) {
