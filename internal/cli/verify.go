@@ -55,8 +55,11 @@ func (c *VerifyCommand) Run(ctx context.Context) error {
 }
 
 func (c *VerifyCommand) verifyExport(key ed25519.PublicKey) (verifyResult, error) {
-	if strings.EqualFold(filepath.Ext(c.File), ".zip") && c.OtherFile == "" {
-		if verified, err := evidence.VerifyCase(c.File, key); !errors.Is(err, evidence.ErrNotCase) {
+	caseVerifiers := map[string]func(string, ed25519.PublicKey) (evidence.Case, error){
+		".zip": evidence.VerifyCase, ".json": evidence.VerifyUnpackedCase,
+	}
+	if verifyCase := caseVerifiers[strings.ToLower(filepath.Ext(c.File))]; verifyCase != nil && c.OtherFile == "" {
+		if verified, err := verifyCase(c.File, key); !errors.Is(err, evidence.ErrNotCase) {
 			return verifyResult{Valid: true, Case: &verified}, err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 var errArchiveChanged = errors.New("the zip file was changed or repacked after the export, outside its video and " +
-	"manifest: use the original download, or unpack it and verify the video")
+	"manifest: use the original download, or unpack it and verify the manifest")
 
 // CreateEntry adds a file of an export to archive. Verification depends on the bytes that it writes.
 func CreateEntry(archive *zip.Writer, name string, modifiedAt time.Time) (io.Writer, error) {

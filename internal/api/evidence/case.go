@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/faircam/faircam/internal/api"
@@ -18,7 +21,7 @@ const (
 	caseFormat       = "faircam-case/1"
 )
 
-// ErrNotCase means that a zip file does not end with CaseManifestName.
+// ErrNotCase means that a zip file does not end with CaseManifestName, or that a manifest is not that of a case.
 var ErrNotCase = errors.New("the archive is not a case")
 
 // Case describes the export of one interval of several cameras. It is signed as a Manifest is.
@@ -74,4 +77,33 @@ func VerifyCase(path string, key ed25519.PublicKey) (verified Case, err error) {
 		}
 	}
 	return verified, checkArchiveLayout(path, archive.File)
+}
+
+// VerifyUnpackedCase checks a case's manifest against key, and the videos that it names in the same directory.
+func VerifyUnpackedCase(manifestPath string, key ed25519.PublicKey) (verified Case, err error) {
+	manifestFile, err := os.Open(manifestPath)
+	if err != nil {
+		return Case{}, err
+	}
+	defer manifestFile.Close()
+	data, err := readDocument(manifestFile)
+	if err != nil {
+		return Case{}, err
+	}
+	if json.Unmarshal(data, &verified) != nil || verified.Format != caseFormat {
+		return Case{}, ErrNotCase
+	}
+	if err := verifyDocument(data, key, caseFormat); err != nil {
+		return Case{}, err
+	}
+	for _, camera := range verified.Cameras {
+		if camera.Video.File == "" {
+			continue
+		}
+		videoPath := filepath.Join(filepath.Dir(manifestPath), camera.Video.File)
+		if err := camera.checkVideoFile(func() (io.ReadCloser, error) { return os.Open(videoPath) }); err != nil {
+			return Case{}, fmt.Errorf("%s: %w", camera.Video.File, err)
+		}
+	}
+	return verified, nil
 }

@@ -87,7 +87,7 @@ func VerifyArchive(path string, key ed25519.PublicKey) (Manifest, error) {
 	if len(files) != 2 || !strings.HasSuffix(files[0].Name, VideoSuffix) ||
 		!strings.HasSuffix(files[1].Name, ManifestSuffix) {
 		return Manifest{},
-			fmt.Errorf("the %d entries of the archive are not one video and then its manifest: unpack it and verify the video",
+			fmt.Errorf("the %d entries of the archive are not one video and then its manifest: unpack it and verify the manifest",
 				len(files))
 	}
 	manifest, err := verifyExport(files[0].Open, files[1].Open, key)

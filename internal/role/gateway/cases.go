@@ -66,7 +66,10 @@ func (s *server) writeCase(call *request, input *caseInput) error {
 	if err != nil {
 		return err
 	}
-	if now := s.env.Clock.Now(); requested.End > now.Add(maxExportWait) && requested.Start < now {
+	if now := s.env.Clock.Now(); requested.End > now.Add(maxExportWait) {
+		if requested.Start >= now {
+			return newFieldProblem("query.start", input.Start, fmt.Sprintf("it is in the future: use a time before %s", now))
+		}
 		requested.End, input.End = now, now.String()
 	}
 	intervals, whole := make([]clock.Interval, len(calls)), clock.Interval{Start: clock.MaxTime}

@@ -83,3 +83,12 @@ func TestGapThatAnImportMayFillCanBeHeld(t *testing.T) {
 	_, err := f.client.CreateHold(t.Context(), "a", api.HoldRequest{Start: start.Std(), End: start.Add(time.Second).Std()})
 	require.NoError(t, err)
 }
+
+func TestCaseThatStartsInTheFutureIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	response := f.send(getAdminToken(), http.MethodGet, "/case.zip?camera=a&start="+f.getTime().Add(time.Hour).String(), "")
+	require.Equal(t, http.StatusUnprocessableEntity, response.status)
+	require.Contains(t, response.body, "query.start")
+}
