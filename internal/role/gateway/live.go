@@ -45,6 +45,7 @@ func (s *server) addLiveRoutes() {
 
 // liveViewer is one authorized view of a live stream.
 type liveViewer struct {
+	isSub bool
 	*livefeed.Viewer
 	server      *server
 	call        *request
@@ -70,9 +71,8 @@ func (s *server) openLiveViewer(call *request, streamName string, wakeup chan<- 
 	if periods[len(periods)-1].Start > call.camera.AdmittedAt {
 		viewer.earliestStart = periods[len(periods)-1].Start
 	}
-	stream := captureapi.LiveStream{
-		Camera: call.camera.ID, IsSub: streamName == substreamName && call.camera.Spec.SubURL != "",
-	}
+	viewer.isSub = streamName == substreamName && call.camera.Spec.SubURL != ""
+	stream := captureapi.LiveStream{Camera: call.camera.ID, IsSub: viewer.isSub}
 	viewer.Viewer, viewer.closeViewer = s.relays.OpenViewer(stream, wakeup)
 	return viewer, nil
 }
@@ -90,7 +90,8 @@ func (v *liveViewer) PopFrame() (livefeed.Frame, bool) {
 	return frame, found
 }
 
-// checkAccess fails once the credential is revoked, or the camera is removed or leaves the caller's sites.
+// checkAccess fails once the credential is revoked, the camera or the viewed substream is removed, or the camera leaves
+// the caller's sites.
 func (v *liveViewer) checkAccess() error {
 	if time.Since(v.checkedAt) < principalRefreshInterval {
 		return nil
@@ -98,6 +99,9 @@ func (v *liveViewer) checkAccess() error {
 	camera, found := v.server.control.GetCamera(v.call.camera.ID)
 	if !found || camera.RemovedAt != 0 {
 		return newProblem(http.StatusNotFound, "camera %q has been removed, so it has no live video", v.call.camera.ID)
+	}
+	if v.isSub && camera.Spec.SubURL == "" {
+		return newProblem(http.StatusConflict, "camera %q no longer has a sub_url: open the view again for its main stream", camera.ID)
 	}
 	v.call.camera, v.checkedAt = camera, time.Now()
 	return v.server.refreshPrincipal(v.call)
