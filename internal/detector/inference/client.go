@@ -103,9 +103,13 @@ func (c *client) Run(ctx context.Context, input *Input, outputNames []string) (o
 func (c *client) runInference(ctx context.Context, input *Input, outputNames []string, isBinary bool) ([]Tensor,
 	error) {
 	var request struct {
-		Inputs  [1]wireTensor `json:"inputs"`
-		Outputs []wireTensor  `json:"outputs,omitempty"`
+		Inputs     [1]wireTensor `json:"inputs"`
+		Outputs    []wireTensor  `json:"outputs,omitempty"`
+		Parameters struct {
+			BinaryDataOutput bool `json:"binary_data_output"`
+		} `json:"parameters,omitzero"`
 	}
+	request.Parameters.BinaryDataOutput = isBinary && len(outputNames) == 0 // Triton cannot send FP16 as JSON.
 	for _, name := range outputNames {
 		output := wireTensor{Name: name}
 		output.Parameters.BinaryData = isBinary

@@ -38,11 +38,12 @@ func makeRedInput() detector.Input {
 
 // fakeServer implements the protocol with the restrictions of real servers. No server advertises an extension.
 type fakeServer struct {
-	input         Tensor
-	outputs       []Tensor // for one picture
-	hidesOutputs  bool     // in its metadata
-	refusesBinary bool     // as MLServer does
-	maxBatchSize  int      // as Triton does; zero is no limit
+	input             Tensor
+	outputs           []Tensor // for one picture
+	hidesOutputs      bool     // in its metadata
+	refusesBinary     bool     // as MLServer does
+	refusesJSONOutput bool     // as Triton does for FP16
+	maxBatchSize      int      // as Triton does; zero is no limit
 
 	mutex    sync.Mutex
 	requests []receivedRequest
@@ -50,6 +51,7 @@ type fakeServer struct {
 
 type receivedRequest struct {
 	Inputs, Outputs []wireTensor
+	Parameters      map[string]bool
 	values          []float32
 	binaryData      []byte
 }
@@ -80,9 +82,12 @@ func (s *fakeServer) serveInference(w http.ResponseWriter, r *http.Request) {
 		wire := wireTensor{Name: output.Name, Datatype: DatatypeFloat32, Shape: slices.Clone(output.Shape)}
 		wire.Shape[0] *= request.Inputs[0].Shape[0]
 		values := slices.Repeat(output.Values, request.Inputs[0].Shape[0])
-		if index >= 0 && request.Outputs[index].Parameters.BinaryData {
+		if request.Parameters["binary_data_output"] || index >= 0 && request.Outputs[index].Parameters.BinaryData {
 			binaryData, _ = binary.Append(binaryData, binary.LittleEndian, values)
 			wire.Parameters.BinaryDataSize = new(4 * len(values))
+		} else if s.refusesJSONOutput {
+			http.Error(w, `{"error":"this output cannot be sent as JSON"}`, http.StatusBadRequest)
+			return
 		} else {
 			wire.Data, _ = json.Marshal(values)
 		}
@@ -172,6 +177,10 @@ func TestEachFormatGetsItsInputAndFindsThePerson(t *testing.T) {
 		"undeclared": {
 			&fakeServer{outputs: []Tensor{yoloxOutput}, hidesOutputs: true}, "", "person", []float32{0, 0, 255},
 			[]float32{0, 0, 255},
+		},
+		"undeclared, only binary": {
+			&fakeServer{outputs: []Tensor{yoloxOutput}, hidesOutputs: true, refusesJSONOutput: true}, "", "person",
+			[]float32{0, 0, 255}, []float32{0, 0, 255},
 		},
 		"yolov5": {
 			&fakeServer{outputs: []Tensor{yolov5Output}}, "", "person", []float32{gray, gray, gray}, []float32{1, 0, 0},
