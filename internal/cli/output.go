@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -51,6 +53,7 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 	if spec.Password, err = c.readPassword(ctx); err != nil {
 		return err
 	}
+	previousURL := spec.URL
 	spec.URL, spec.Secret = c.Receiver, c.Secret
 	setIfGiven(&spec.Username, c.Username)
 	if len(c.Type) > 0 {
@@ -66,10 +69,24 @@ func (c *outputAddCommand) Run(ctx context.Context, s *Session) error {
 	output, err := s.PutOutputIf(ctx, precondition, c.Name, spec)
 	if err != nil {
 		return err
-	} else if output.Secret != "" {
+	}
+	if previousURL != "" && output.Username != "" && spec.Password == nil && !strings.Contains(c.Receiver, "@") &&
+		getServerURL(previousURL) != getServerURL(output.URL) {
+		printNote("The output has no password now, because a stored one never goes to another server. Give it with --password-stdin.")
+	}
+	if output.Secret != "" {
 		return s.printResult(output, "Saved %s. Its signing secret is not shown again: %s", c.Name, output.Secret)
 	}
 	return s.printResult(output, "Saved %s.", c.Name)
+}
+
+// getServerURL returns the scheme and the host of a URL that a gateway has validated.
+func getServerURL(receiverURL string) string {
+	parsed, err := url.Parse(receiverURL)
+	if err != nil {
+		return ""
+	}
+	return parsed.Scheme + "://" + parsed.Host
 }
 
 // warnAboutUnknownSites does not refuse, because a site's cameras may be admitted later.

@@ -43,6 +43,7 @@ func (c *siteSetCommand) Run(ctx context.Context, s *Session) error {
 	if err := s.Call(ctx, http.MethodPut, apiclient.BuildPath("sites", c.Name), nil, site, &site); err != nil {
 		return err
 	}
+	warnAboutUnknownSites(ctx, s, []string{site.Name})
 	return s.printResult(site, "Site %s has the time zone %s.", site.Name, site.TimeZone)
 }
 

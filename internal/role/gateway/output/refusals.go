@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -124,13 +125,17 @@ func removeDuplicates(refusals []refusal, seenIDs map[string]bool) (distinct []r
 	return distinct
 }
 
-// retryRefusals returns when each of refusals is delivered, or has become a new refusal.
+// retryRefusals returns when each of refusals that the output still selects is delivered, or has become a new refusal.
 func (w *worker) retryRefusals(refusals []refusal) {
 	finished := make(chan struct{}, len(refusals))
 	for _, refused := range refusals {
 		var event cluster.Event
 		if err := controlclient.Decoder.Unmarshal(refused.Event, &event); err != nil {
 			w.recordFailure(fmt.Errorf("decode refused message %s: %w", refused.ID, err))
+			finished <- struct{}{}
+			continue
+		}
+		if !w.isSiteSelected(&event) || !slices.Contains(w.Spec.Types, string(event.Type)) {
 			finished <- struct{}{}
 			continue
 		}

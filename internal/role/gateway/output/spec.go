@@ -43,7 +43,10 @@ func parseSpec(name string, spec, stored api.OutputSpec) (api.OutputSpec, error)
 		previous.Scheme == target.Scheme && previous.Host == target.Host {
 		spec.Password = stored.Password
 	}
-	spec.URL = target.String()
+	spec.URL, spec.Sites = target.String(), slices.Clone(spec.Sites)
+	for index, site := range spec.Sites {
+		spec.Sites[index] = strings.TrimSpace(site) // as in a camera's spec
+	}
 	if len(spec.Types) == 0 {
 		spec.Types = []string{api.EventAlert}
 	}

@@ -42,3 +42,9 @@ func TestSignatureMatchesStandardWebhooks(t *testing.T) {
 	require.Equal(t, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=",
 		computeSignature("whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw", "1614265330", outgoing))
 }
+
+func TestSitesAreTrimmedAsThoseOfCameras(t *testing.T) {
+	spec, err := parseSpec("a", api.OutputSpec{URL: "https://receiver.example", Sites: []string{" B "}}, api.OutputSpec{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"B"}, spec.Sites)
+}

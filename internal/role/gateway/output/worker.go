@@ -147,10 +147,14 @@ func (w *worker) followSubscription(subscription *feed.Subscription) {
 	}
 }
 
+func (w *worker) isSiteSelected(event *cluster.Event) bool {
+	hasSite := event.Camera != "" || event.Origin != nil
+	return !hasSite || len(w.Spec.Sites) == 0 || slices.Contains(w.Spec.Sites, w.service.options.GetSite(event))
+}
+
 func (w *worker) queueDelivery(delivery feed.Delivery) {
 	event := delivery.Event
-	hasSite := event.Camera != "" || event.Origin != nil
-	isSelected := !hasSite || len(w.Spec.Sites) == 0 || slices.Contains(w.Spec.Sites, w.service.options.GetSite(event))
+	isSelected := w.isSiteSelected(event)
 	mayBeSilenced := w.service.isSilencedInView(event)
 	isNeeded := isSelected && (mayBeSilenced || w.addUnlessLinked(event))
 	w.mutex.Lock()

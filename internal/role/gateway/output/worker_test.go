@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
@@ -61,4 +62,28 @@ func TestAlertThatAgesDuringAnAttemptIsSentAsStale(t *testing.T) {
 			require.Contains(t, receiver.body, `"stale":true`)
 		})
 	}
+}
+
+func TestRetryOmitsRefusalsThatTheOutputNoLongerSelects(t *testing.T) {
+	w := &worker{ctx: t.Context(), service: &Service{options: Options{
+		GetSite: func(event *cluster.Event) string { return event.Camera },
+	}}}
+	w.Spec = api.OutputSpec{Sites: []string{"A"}, Types: []string{api.EventAlert}}
+	var refusals []refusal
+	for _, event := range []cluster.Event{
+		{ID: "selected", Camera: "A", Type: cluster.EventAlert}, {ID: "site", Camera: "B", Type: cluster.EventAlert},
+		{ID: "type", Camera: "A", Type: cluster.EventAlertUpdate},
+	} {
+		encoded, err := cbor.Marshal(event)
+		require.NoError(t, err)
+		refusals = append(refusals, refusal{Event: encoded})
+	}
+	sentIDs := make(chan string, len(refusals))
+	w.dispatcher = newDispatcher(t.Context(), func(_ context.Context, event *cluster.Event) error {
+		sentIDs <- event.ID
+		return nil
+	}, nil)
+	w.retryRefusals(refusals)
+	require.Len(t, sentIDs, 1)
+	require.Equal(t, "selected", <-sentIDs)
 }
