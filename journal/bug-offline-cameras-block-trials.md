@@ -12,9 +12,11 @@ were at fault, and they blocked each other's trials. In form 3, the trials that 
 **Fix.** A camera without video for 5 s is no evidence against its site. Such cameras are tried after all others, with the budget that is left. A standby that receives a camera
 to which the owner has no session gets a trial at once, which replaces any other: it opens no session.
 
+The tester also saw in the code that an outage's lost trials leave a backoff of up to 5 minutes, which delays a move after the camera has returned. Its return now clears that.
+
 Comparing the times at which the outages began was rejected unbuilt. After a cold start they are all equal, so an unreachable camera would have stayed blocked.
 
-**Tests.** `planner/offline_test.go`; both failed before. The second first passed without the fix, because staggered heartbeats let one node's trials start. The tester's scripts pass.
+**Tests.** `planner/offline_test.go`; all three failed before. The second first passed without the fix, because staggered heartbeats let one node's trials start. The tester's scripts pass.
 Form 1 depends on the heartbeats' phases: its script failed 3 of 4 runs before the fix, and 0 of 4 after it. Three earlier runs of two variants had not reproduced it.
 
 **Cost.** The simulated outages of many cameras run up to 7% more trials, with the same losses and lags. One of three real drains had a lag of 5.9 s, when the trial still waited for

@@ -226,8 +226,11 @@ func (s *State) readReport(n *node, report Report) {
 	}) {
 		n.holdsVideo, n.backlogReportedAt = !n.isDead, report.ReceivedAt
 	}
-	for c := range previous {
+	for c, earlier := range previous {
 		if c.owner == n && !n.isDead && report.Capture != nil && !isReceiveLate(n.sessions[c]) {
+			if c.isAtFault && earlier.ReceiveDelay > recentWindow {
+				c.backoff = retryBackoff{} // The trials that an outage lost say nothing about the next fault.
+			}
 			c.isAtFault = false
 		}
 	}

@@ -82,3 +82,15 @@ func TestOfflineCamerasKeepNoNeighborAtAnOwnerThatCannotReachIt(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierOutageDoesNotDelayACamerasMove(t *testing.T) {
+	const outageEnd, duration = 200, 240
+	s := newSimulation(layout{nodeCount: 3, cameraCount: 12, slotCount: 2, cores: 5, linkMbps: 1500}, 1, duration, 0, false)
+	s.runUntil(faultTime)
+	c := s.cameras[0]
+	c.offlineUntil = outageEnd
+	s.runUntil(outageEnd + 5)
+	c.unreachableFrom = s.byName[c.stored.Owner]
+	s.runUntil(duration)
+	s.assertTimelyVideo(t, c, outageEnd+5+4)
+}
