@@ -11,4 +11,7 @@ one member is silent. The list of unreachable video omits unheld time before the
 
 **Cost.** While a member is down, a list that includes evicted video of its epochs fails with 503 instead of omitting that video.
 
+**Regression, found by the history tester, a model.** A hold that ended in a gap got 503 without any one member, once the later video had expired. Missing sequences are dated from the last listed segment, so
+they seemed to span the held part of the gap. With one silent member, only the part of a hold in which control has seen video now counts. Test: `TestHoldThatEndsInAGapIsAvailableWithoutOneMember`.
+
 **Test.** `TestSilentMembersMayHaveHeldOrUnexpiredVideoThatAnotherHasDeleted`.

@@ -1,7 +1,7 @@
 package protocol
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -24,10 +24,14 @@ func (r Retention) ListRetained(silentCount int, deletion LastDeletion) []clock.
 	if deletion.Cause == cluster.CauseExpired && deletion.Run.End > r.Settings.GetLatestExpiryTime() {
 		unexpired.Start = deletion.Run.End // The member's view is newer.
 	}
-	// With fewer silent members, one that has answered has the keyframe if the hold needs it.
-	var keyframeDistance time.Duration
 	if silentCount >= CopyCount {
-		keyframeDistance = cluster.MaxKeyframeDistance
+		return clock.MergeIntervals(append(r.Camera.ListHeldIntervals(cluster.MaxKeyframeDistance), unexpired))
 	}
-	return clock.MergeIntervals(append(r.Camera.ListHeldIntervals(keyframeDistance), unexpired))
+	// A member that has answered has a copy of each held segment, including the keyframe, unless that copy was lost. That
+	// matters only where control has seen video: the rest of a hold can be a gap, which missing sequences seem to span.
+	retained := []clock.Interval{unexpired}
+	for _, hold := range r.Camera.Holds {
+		retained = append(retained, cmp.Or(hold.Stored, hold.Interval))
+	}
+	return clock.MergeIntervals(retained)
 }

@@ -1,0 +1,40 @@
+package protocol_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+func TestHoldThatEndsInAGapIsAvailableWithoutOneMember(t *testing.T) {
+	getTime := func(seconds time.Duration) clock.Time { return clock.Time(seconds * time.Second) }
+	// Sequences 1 to 10 last until 110 s. After a gap, 11 to 20 have expired.
+	hold := cluster.Hold{
+		Interval: clock.Interval{Start: getTime(100), End: getTime(113)},
+		Stored:   clock.Interval{Start: getTime(100), End: getTime(110)},
+	}
+	isUnavailable := func(lastListed uint64, silentCount int) bool {
+		listing := protocol.NewListing(protocol.Request{Epoch: 1, Interval: hold.Interval}, cluster.Epoch{},
+			protocol.Watermark{Sequence: 20, Start: getTime(100), End: getTime(126)}, 1+silentCount)
+		listing.Retention = protocol.Retention{
+			Camera: &cluster.Camera{Holds: []cluster.Hold{hold}}, Settings: cluster.Settings{ExpiryTime: getTime(200)},
+		}
+		listing.AddResponse("a", protocol.Response{
+			Status: protocol.StatusOK,
+			Runs:   []segment.Run{{Epoch: 1, First: 1, Last: lastListed, Start: getTime(100), End: getTime(100 + time.Duration(lastListed))}},
+			LastDeletion: protocol.LastDeletion{
+				Run: segment.Run{Epoch: 1, First: 11, Last: 20, Start: getTime(116), End: getTime(126)}, Cause: cluster.CauseExpired,
+			},
+		})
+		return listing.ListMissing()[0].Cause == cluster.CauseUnavailable
+	}
+	require.False(t, isUnavailable(10, 1))
+	require.True(t, isUnavailable(8, 1), "the silent member may have the only copy of stored video")
+	require.True(t, isUnavailable(10, 2), "both copies of video that no audit has seen may be silent")
+}
