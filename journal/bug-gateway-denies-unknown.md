@@ -13,7 +13,7 @@ History 9, J23 and J33, from the audits and the history tester, all models.
 - **The same mistake:** such a gateway answers 503 for an unknown token, since clients take 401 as final.
 - **Rejected:** comparing the peers' cached revisions, since one higher revision would fail lists throughout a real outage of control.
 - **Lists need evidence:** that detection took 5 s, and a gateway without any peer never got it. A list now waits for the shared sync. After 0.5 s, or without a leader, it polls the
-  peers, and needs one whose leader has no listed change, or half of the record nodes without a leader. An unknown token needs the same for its 401. On real processes, lists kept
+  peers, and needs one whose leader has no listed change, or half of the record nodes without a leader. An unknown token needs the same for its 401, and so does a single camera once the leader is lost. On real processes, lists kept
   answering through a leader's pause and the loss of all control machines, in at most 1.02 s, and an isolated gateway answered 503 from its first request.
 - **Remaining (`cut-off-gateway-lists`):** a room with half of the record nodes gets the same messages whether the other room is lost or cut off. In the first case the console must
   keep its camera list, so no rule serves both. Two tests share that setup.

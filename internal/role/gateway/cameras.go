@@ -54,6 +54,10 @@ func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply
 }
 
 func (s *server) getCamera(call *request, _ *CameraPath) (*taggedReply[api.Camera], error) {
+	// Unlike a list, it asks no leader, so that a client can read thousands of cameras in turn.
+	if !s.control.IsConnected() && !s.viewCheck.ConfirmWithPeers() {
+		return nil, newOutdatedViewProblem()
+	}
 	camera := s.convertCamera(s.cameras.GetStatus(call, &call.camera))
 	if camera.AcknowledgedUntil == nil && len(call.camera.Epochs) > 0 {
 		// The owner is down or has acknowledged nothing yet, so the record nodes know more.

@@ -121,6 +121,7 @@ func TestCutOffGatewayListsNoOutdatedCameras(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t)
+			f.putCamera("old", "")
 			isolated := f.startGateway(t, "gateway-1")
 			isolated.blockTraffic(blocked...)
 			defer isolated.blockTraffic()
@@ -129,6 +130,7 @@ func TestCutOffGatewayListsNoOutdatedCameras(t *testing.T) {
 			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras").status)
 			waitUntil(t, "the gateway has lost the leader", func() bool { return !isolated.server.control.IsConnected() })
 			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras").status)
+			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras/old").status)
 			require.Equal(t, http.StatusServiceUnavailable, isolated.send(token, http.MethodGet, "/status", "").status)
 		})
 	}
