@@ -141,5 +141,5 @@ func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cl
 			return earlier, true
 		}
 	}
-	return update, state != api.AlertOpen || current.State != api.AlertOpen
+	return update, state != api.AlertOpen || current.State != api.AlertOpen || update.Note != ""
 }
