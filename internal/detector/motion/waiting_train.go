@@ -23,9 +23,11 @@ func (a *Analyzer) keepHiddenFloor(found *component) {
 }
 
 // restoreHiddenFloor runs after compareCells. It makes the floor the background again, and returns true, once two fifths of the
-// object's columns have changed within staticStillCount pictures.
+// object's columns have changed within staticStillCount pictures. One fifth suffices in minEdgeCount separate runs: the edges of a
+// train that starts slowly, and not a near person, who would merge with it.
 func (a *Analyzer) restoreHiddenFloor() bool {
-	const minMovedCount = 3 // cells of a column
+	const minMovedCount, minEdgeCount = 3, 6 // cells of a column; runs of columns
+	edgeCount, lastMovedColumn := 0, -2
 	m, floor, movedColumnCount := &a.model, &a.hiddenFloor, 0
 	if floor.bounds.Empty() {
 		return false
@@ -40,10 +42,13 @@ func (a *Analyzer) restoreHiddenFloor() bool {
 			}
 		}
 		if movedCount >= minMovedCount {
-			movedColumnCount++
+			if lastMovedColumn != x-1 {
+				edgeCount++
+			}
+			movedColumnCount, lastMovedColumn = movedColumnCount+1, x
 		}
 	}
-	hasMoved := 5*movedColumnCount > 2*floor.bounds.Dx()
+	hasMoved := 5*movedColumnCount > 2*floor.bounds.Dx() || edgeCount >= minEdgeCount && 5*movedColumnCount > floor.bounds.Dx()
 	if hasMoved {
 		for y := floor.bounds.Min.Y; y < floor.bounds.Max.Y; y++ {
 			copy(m.background.getRow(y)[floor.bounds.Min.X:floor.bounds.Max.X], floor.colors.getRow(y)[floor.bounds.Min.X:])

@@ -110,3 +110,14 @@ func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
 	successor.observeTrain(20, 0, person)
 	require.Equal(t, 1, successor.entryCount)
 }
+
+func TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(2, 640, image.Rectangle{})
+	p.observeTrain(maxStillCount+20, 0, image.Rectangle{})
+	for index := range 25 {
+		p.observeTrain(1, -2*index*index/5, image.Rectangle{})
+	}
+	require.Zero(t, p.entryCount)
+}
