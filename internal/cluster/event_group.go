@@ -55,8 +55,15 @@ func NewMajorityQuorum(nodes []Node) EventQuorum {
 	return quorum
 }
 
-// NewPairQuorum returns the quorum of group version zero, which writes to any two machines of nodes.
-func NewPairQuorum(nodes []Node) EventQuorum { return newQuorum(nodes, pairSize) }
+// NewPairQuorum returns the quorum of group version zero, which writes to any two machines of nodes. Nothing restores
+// the copies of a removed record node under that version, so with hasRemovedNode a read needs every machine.
+func NewPairQuorum(nodes []Node, hasRemovedNode bool) EventQuorum {
+	quorum := newQuorum(nodes, pairSize)
+	if hasRemovedNode {
+		quorum.ReadCount = newQuorum(nodes, 1).ReadCount
+	}
+	return quorum
+}
 
 func newQuorum(nodes []Node, writeCount int) EventQuorum {
 	quorum, machines := EventQuorum{WriteCount: writeCount}, map[string]bool{}

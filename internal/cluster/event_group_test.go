@@ -12,7 +12,7 @@ func TestMemberIsEstablishedOnceItsChangeHasEnded(t *testing.T) {
 		nodes = append(nodes, Node{Name: string(name), Machine: string(name)})
 	}
 	for expected, previous := range map[string]*EventQuorum{
-		"": new(NewPairQuorum(nodes)), "bcde": new(NewMajorityQuorum(nodes[1:6])), "abcde": nil,
+		"": new(NewPairQuorum(nodes, false)), "bcde": new(NewMajorityQuorum(nodes[1:6])), "abcde": nil,
 	} {
 		group, actual := EventGroup{Version: 1, Current: NewMajorityQuorum(nodes[:5]), Previous: previous}, ""
 		for _, node := range nodes {

@@ -65,7 +65,7 @@ func (c *Client) getGroup() cluster.EventGroup {
 		nodes := c.membership.ListNodes(cluster.RoleRecord)
 		group.Current = cluster.NewPairQuorum(slices.Concat(
 			slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return !node.IsAvailable() }),
-			slices.DeleteFunc(nodes, cluster.Node.IsAvailable)))
+			slices.DeleteFunc(nodes, cluster.Node.IsAvailable)), c.membership.HasRemovedNode(cluster.RoleRecord))
 	}
 	return group
 }

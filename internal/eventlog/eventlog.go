@@ -32,6 +32,7 @@ var (
 type Membership interface {
 	ListNodes(role cluster.Role) []cluster.Node
 	ListSubset(role cluster.Role) []cluster.Node
+	HasRemovedNode(role cluster.Role) bool
 	GetNode(name string) (cluster.Node, bool)
 	GetCamera(id string) (cluster.Camera, bool)
 	GetEventGroup() cluster.EventGroup

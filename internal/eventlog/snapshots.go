@@ -49,9 +49,12 @@ func (c *Client) resolveNodes(names []string) (members []cluster.EventMember) {
 // ReadSnapshot returns an alert's JPEG, or ErrNotFound or ErrIncomplete. It asks the nodes that the alert names.
 // If searchesAll is true it asks every record node instead, which also finds a snapshot that was moved.
 func (c *Client) ReadSnapshot(ctx context.Context, alert *cluster.Event, searchesAll bool) ([]byte, error) {
-	members := c.resolveNodes(alert.Alert.SnapshotNodes)
+	members, copyCount := c.resolveNodes(alert.Alert.SnapshotNodes), snapshotCopyCount
 	if searchesAll {
-		members = cluster.NewPairQuorum(c.membership.ListNodes(cluster.RoleRecord)).Members
+		members = cluster.NewPairQuorum(c.membership.ListNodes(cluster.RoleRecord), false).Members
+		if c.mayHaveLostCopy(alert) {
+			copyCount = 1
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
@@ -71,11 +74,22 @@ func (c *Client) ReadSnapshot(ctx context.Context, alert *cluster.Event, searche
 	switch {
 	case snapshot.Load() != nil:
 		return *snapshot.Load(), nil
-	case len(members)-int(answerCount.Load()) < snapshotCopyCount: // too few are silent to have every copy
+	case len(members)-int(answerCount.Load()) < copyCount: // too few are silent to have every copy
 		return nil, ErrNotFound
 	default:
 		return nil, errors.Join(ErrIncomplete, fmt.Errorf("read the snapshot of alert %q: %w", alert.ID, err))
 	}
+}
+
+// mayHaveLostCopy reports whether a removed node had the snapshot of alert. The first release does not name the nodes.
+func (c *Client) mayHaveLostCopy(alert *cluster.Event) bool {
+	if len(alert.Alert.SnapshotNodes) == 0 {
+		return c.membership.HasRemovedNode(cluster.RoleRecord)
+	}
+	return slices.ContainsFunc(alert.Alert.SnapshotNodes, func(name string) bool {
+		node, found := c.membership.GetNode(name)
+		return !found || node.State == cluster.NodeRemoved
+	})
 }
 
 func hasSnapshot(record Record) bool { return len(record.Event.Snapshot) > 0 }

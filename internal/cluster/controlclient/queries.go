@@ -61,6 +61,18 @@ func (c *Client) ListNodes(role cluster.Role) []cluster.Node {
 	return nodes
 }
 
+// HasRemovedNode reports whether the view has a node of role that ListNodes omits.
+func (c *Client) HasRemovedNode(role cluster.Role) bool {
+	c.view.mutex.RLock()
+	defer c.view.mutex.RUnlock()
+	for _, node := range c.view.nodes {
+		if node.Role == role && node.State == cluster.NodeRemoved {
+			return true
+		}
+	}
+	return false
+}
+
 // ListSubset returns the bounded set of record or detect nodes to which this capture node sends new
 // work. For other roles of the caller it returns ListNodes(role).
 func (c *Client) ListSubset(role cluster.Role) []cluster.Node {

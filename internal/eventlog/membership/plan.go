@@ -40,7 +40,9 @@ func Plan(current cluster.EventGroup, candidates []Candidate, now clock.Time) (c
 	switch isCopied := current.Current.HasWriteQuorum(listCopiedMembers(current, candidates)); {
 	case len(members) < minGroupSize:
 	case current.Version == 0:
-		next.Current, next.Previous = cluster.NewMajorityQuorum(members), new(cluster.NewPairQuorum(listNodes(candidates)))
+		nodes := listNodes(candidates)
+		next.Current = cluster.NewMajorityQuorum(members)
+		next.Previous = new(cluster.NewPairQuorum(nodes, len(nodes) < len(candidates)))
 	case !hasMembers(&current.Current, members):
 		// During a change every stored event is on a write quorum of Previous, so Current can change again.
 		next.Current, next.Previous = cluster.NewMajorityQuorum(members), current.GetSource()
@@ -101,17 +103,23 @@ func hasMembers(quorum *cluster.EventQuorum, nodes []cluster.Node) bool {
 // refreshQuorum updates the members' addresses. With omitsRemoved it drops the removed nodes, which hold no data.
 func refreshQuorum(quorum cluster.EventQuorum, candidates []Candidate, omitsRemoved bool) cluster.EventQuorum {
 	var members []cluster.EventMember
-	machines := map[string]bool{}
+	machines, reducedMachines := map[string]bool{}, map[string]bool{}
 	for _, member := range quorum.Members {
 		index, found := slices.BinarySearchFunc(candidates, member.Name, func(candidate Candidate, name string) int {
 			return cmp.Compare(candidate.Name, name)
 		})
 		if found && omitsRemoved && candidates[index].State == cluster.NodeRemoved {
+			reducedMachines[member.Machine] = true
 			continue
 		} else if found {
 			member.Address = candidates[index].Address
 		}
 		members, machines[member.Machine] = append(members, member), true
+	}
+	for machine := range reducedMachines {
+		if machines[machine] { // Its other nodes still count in a read, without the events of the removed one.
+			quorum.ReadCount++
+		}
 	}
 	return cluster.EventQuorum{
 		Members: members, WriteCount: min(quorum.WriteCount, len(machines)), ReadCount: min(quorum.ReadCount, len(machines)),

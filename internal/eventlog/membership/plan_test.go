@@ -112,3 +112,21 @@ func TestGroupOfTwoStaysInForceUntilBothMembersKnowItsSuccessor(t *testing.T) {
 	candidates[0].DownSince = 0
 	require.Nil(t, planUntilStable(t, group, candidates).Previous)
 }
+
+func TestFirstCopyNeedsEveryMachineOnceARecordNodeIsRemoved(t *testing.T) {
+	for _, sharesMachine := range []bool{false, true} {
+		for _, isRemovedDuringCopy := range []bool{false, true} {
+			candidates, group := makeCandidates(7), cluster.EventGroup{}
+			if sharesMachine {
+				candidates[0].Machine = candidates[1].Machine
+			}
+			if isRemovedDuringCopy {
+				group, _ = Plan(group, candidates, now)
+			}
+			candidates[0].State = cluster.NodeRemoved
+			group, _ = Plan(group, candidates, now)
+			require.Equal(t, 6, group.Previous.ReadCount, "sharesMachine %t, isRemovedDuringCopy %t", sharesMachine,
+				isRemovedDuringCopy)
+		}
+	}
+}

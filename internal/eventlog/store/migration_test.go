@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/store"
@@ -111,4 +113,38 @@ func TestListByStateHasAlertsWhoseUpdateIsOnAnotherPair(t *testing.T) {
 	c.IsControlDown.Store(false)
 	c.WaitForGroup(4)
 	require.Equal(t, []string{"first"}, c.ListIDs(t, resolved))
+}
+
+// Until the group exists, nothing restores the copies of a record node that has failed and is removed.
+func TestEventsOfARemovedNodeAreReadAndCopiedFromItsPartner(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 0)
+	c.IsControlDown.Store(true)
+	for index := range cluster.MaxEventGroupSize {
+		c.StartStore(fmt.Sprint("other-", index), store.Options{})
+	}
+	alert := eventlogtest.MakeAlert("first", clock.FromStd(time.Now()))
+	for _, name := range []string{"failed", "partner"} {
+		require.NoError(t, writeEvents(c.StartStore(name, store.Options{}), alert))
+	}
+	c.StopStore("failed")
+	c.UpdateNode("failed", func(node *cluster.Node) { node.State = cluster.NodeRemoved })
+	c.WaitUntilListed(alert.ID)
+	c.StopStore("partner")
+	requireIncomplete := func() {
+		t.Helper()
+		_, err := c.Client.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
+		require.ErrorIs(t, err, eventlog.ErrIncomplete)
+		_, err = c.Client.ReadSnapshot(t.Context(), &alert, true)
+		require.ErrorIs(t, err, eventlog.ErrIncomplete)
+	}
+	requireIncomplete()
+
+	c.IsControlDown.Store(false)
+	c.WaitUntil(func() bool { return c.GetEventGroup().Version > 0 })
+	requireIncomplete()
+	c.RestartStore("partner")
+	c.WaitForGroup(cluster.MaxEventGroupSize, "partner")
+	c.StopStore("partner")
+	c.WaitUntilListed(alert.ID)
 }

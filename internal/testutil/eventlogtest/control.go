@@ -68,6 +68,16 @@ func (c *Control) ListNodes(role cluster.Role) []cluster.Node {
 	})
 }
 
+// HasRemovedNode reports whether a node of role is removed.
+func (c *Control) HasRemovedNode(role cluster.Role) (found bool) {
+	c.Update(func(state *State) {
+		found = slices.ContainsFunc(state.Nodes, func(existing cluster.Node) bool {
+			return existing.Role == role && existing.State == cluster.NodeRemoved
+		})
+	})
+	return found
+}
+
 // ListSubset is ListNodes.
 func (c *Control) ListSubset(role cluster.Role) []cluster.Node { return c.ListNodes(role) }
 
