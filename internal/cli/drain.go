@@ -150,6 +150,11 @@ func describeTransition(node api.Node, status api.Status) string {
 		text += fmt.Sprintf(", %s to copy", formatBytes(progress.RemainingBytes))
 	case len(progress.WaitingFor) > 0:
 		text += ", not confirmed by " + strings.Join(progress.WaitingFor, ", ")
+		if index := slices.IndexFunc(status.Problems, func(problem api.Health) bool {
+			return problem.Kind == "node_outdated"
+		}); index >= 0 {
+			text += "; " + status.Problems[index].Message
+		}
 	}
 	return text + "; repair: " + describeRepair(status.Storage.Repair)
 }

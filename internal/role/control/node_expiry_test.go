@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
 func TestOnlyRemovedNodesThatStayDownAreForgotten(t *testing.T) {
@@ -21,5 +22,19 @@ func TestOnlyRemovedNodesThatStayDownAreForgotten(t *testing.T) {
 		h.advanceTime(time.Minute)
 		require.Len(t, h.nodes, 8)
 		require.NotContains(t, h.nodes, "capture-1")
+	})
+}
+
+func TestRemovedRecordNodeStaysRegisteredUntilTheEventGroupExists(t *testing.T) {
+	runHarness(t, 1, 4, 0, func(t *testing.T, h *harness) {
+		delete(h.running, "record-0")
+		h.advanceTime(time.Minute)
+		h.changeNodeState("record-0", cluster.NodeDecommissioning)
+		time.Sleep(removedNodeLifetime)
+		h.advanceTime(time.Minute)
+		require.Equal(t, cluster.NodeRemoved, h.nodes["record-0"].State)
+		h.documents[eventGroupID] = controlclient.Document{Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey}
+		h.advanceTime(time.Minute)
+		require.NotContains(t, h.nodes, "record-0")
 	})
 }

@@ -118,7 +118,9 @@ type coverage struct {
 func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval,
 	runLimit int) (result coverage, err error) {
 	owner, _ := s.control.GetNode(camera.Owner)
-	facts := gapindex.Facts{Camera: *camera, OwnerDownSince: owner.DownSince, Now: s.env.Clock.Now()}
+	facts := gapindex.Facts{
+		Camera: *camera, OwnerDownSince: owner.DownSince, ExpiryTime: s.control.GetSettings().ExpiryTime, Now: s.env.Clock.Now(),
+	}
 	interval.Start = max(interval.Start, camera.AdmittedAt)
 	if interval.Start >= min(interval.End, facts.Now) {
 		return result, nil

@@ -229,3 +229,13 @@ func TestNewSiteGetsNoGOPOfTheFormerSiteWithBFrames(t *testing.T) {
 	getBody("/alerts/" + f.storeAlert("a", firstKeyframeTime.Add(frameInterval)) + "/frame.mp4")
 	require.Contains(t, getBody("/cameras/a/live.m3u8"), fmt.Sprintf("origin=%d", firstKeyframeTime))
 }
+
+func TestNewSiteWithoutVideoGetsNoFutureTimeInTheRefusal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, movedAt := f.moveCamera()
+	f.advanceClock(time.Minute)
+	response := f.send(f.createToken("viewer", "west").Token, http.MethodGet, "/cameras/a/video.mp4?start="+movedAt.String(), "")
+	require.Equal(t, http.StatusNotFound, response.status)
+	require.NotContains(t, response.body, clock.MaxTime.String())
+}

@@ -259,9 +259,13 @@ func (s *server) streamVideo(call *request, interval clock.Interval, write func(
 		return nil // HEAD stops at the first byte
 	}
 	if errors.Is(err, mp4mux.ErrNoFrames) {
+		description := "from " + describeInterval(interval)
+		if interval.Start == interval.End { // The limits of the caller's sites or of the recording have left nothing.
+			description = "in the requested interval"
+		}
 		return newProblem(http.StatusNotFound,
-			"camera %q has no video from %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
-			call.camera.ID, describeInterval(interval))
+			"camera %q has no video %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
+			call.camera.ID, description)
 	}
 	return err
 }

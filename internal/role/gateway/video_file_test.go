@@ -351,3 +351,24 @@ func TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused(t *testing.T) {
 	f.recordFrames("a", frames[25:], 25)
 	f.waitForStatus(path, http.StatusOK)
 }
+
+func TestRangeOfAFileThatTheFirstReleaseHasServed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.recordFrames("a", newOpaqueFrames(start, 2*time.Second, 100), 25)
+	f.advanceClock(10 * time.Minute)
+	interval := clock.Interval{Start: start, End: start.Add(2 * time.Second)}
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", interval.Start, interval.End)
+	resumeDownload := func() int {
+		return f.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
+	}
+	require.Equal(t, http.StatusOK, f.get(path).status)
+	waitUntil(t, "the export has an audit entry", func() bool { return strings.Contains(f.get("/audit").body, "export_video") })
+	require.Equal(t, http.StatusPartialContent, resumeDownload())
+	require.NoError(t, f.server.auditor.publisher.Store(t.Context(), cluster.Event{
+		Type: cluster.EventAudit, ID: "first-release", Camera: "a", Time: start.Add(9 * time.Minute),
+		Data: fmt.Appendf(nil, `{"action": "export_video", "camera": "a", "detail": %q}`, describeInterval(interval)),
+	}))
+	require.Equal(t, http.StatusOK, resumeDownload())
+}

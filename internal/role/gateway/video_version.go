@@ -88,12 +88,16 @@ func (s *server) storeProvisionalVersion(call *request, file *video.File, interv
 }
 
 // mayHaveOtherExport reports whether an export from the start of interval was answered before its end, and so may have
-// been this URL with the meaning "until now", or whether interval had another provisional version than file.
+// been this URL with the meaning "until now", or whether interval had another provisional version than file. A gateway of the
+// first release, whose audit entries have no Origin, had another file layout at any time.
 func (s *server) mayHaveOtherExport(ctx context.Context, call *request, file *video.File, interval clock.Interval) bool {
+	searched := clock.Interval{Start: interval.Start, End: interval.End.Add(2 * maxFrameDelay)}
+	if file.MayPrecedeUpgrade() {
+		searched.End = clock.MaxTime
+	}
 	events, err := s.listAllEvents(ctx, eventlog.ListOptions{
-		Type: cluster.EventAudit, Cameras: []string{call.camera.ID},
-		Interval: clock.Interval{Start: interval.Start, End: interval.End.Add(2 * maxFrameDelay)},
-		Labels:   [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
+		Type: cluster.EventAudit, Cameras: []string{call.camera.ID}, Interval: searched,
+		Labels: [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
 	})
 	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
 		var entry api.AuditEntry
@@ -102,6 +106,6 @@ func (s *server) mayHaveOtherExport(ctx context.Context, call *request, file *vi
 		}
 		etag, isProvisional := strings.CutPrefix(entry.Detail, describeInterval(interval)+provisionalVersionPrefix)
 		return entry.Action == call.route.id && (isProvisional && etag != file.ETag ||
-			event.Time < interval.End && strings.HasPrefix(entry.Detail, interval.Start.String()))
+			(event.Time < interval.End || event.Origin == nil) && strings.HasPrefix(entry.Detail, interval.Start.String()))
 	})
 }

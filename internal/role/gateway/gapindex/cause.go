@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // eventTolerance is how long before the end of a run an event still explains the hole after it.
@@ -37,6 +38,7 @@ const (
 
 // explainHole divides a hole into gaps that have one cause each.
 func explainHole(facts Facts, h hole) []Gap {
+	h = addSealedNeighbors(facts.Camera, h)
 	var storage [4]marker // enough for most holes, of which a day can have 60,000
 	markers := appendMarkers(storage[:0], facts, h)
 	slices.SortStableFunc(markers, func(a, b marker) int { return cmp.Or(cmp.Compare(a.time, b.time), a.rank-b.rank) })
@@ -50,8 +52,12 @@ func explainHole(facts Facts, h hole) []Gap {
 			gaps = append(gaps, Gap{clock.Interval{Start: current.time, End: end}, current.cause, current.message})
 		}
 	}
-	if h.Start < facts.Camera.ExpiredBefore && !facts.Camera.IsHeld(h.Interval) { // A hold keeps its events.
-		gaps = overlayCause(gaps, clock.Interval{End: facts.Camera.ExpiredBefore}, cluster.CauseExpired)
+	expiredBefore := facts.Camera.ExpiredBefore
+	if h.End <= facts.ExpiryTime { // The runs and epochs from which its cause follows are being deleted.
+		expiredBefore = h.End
+	}
+	if h.Start < expiredBefore && !facts.Camera.IsHeld(h.Interval) { // A hold keeps its events.
+		gaps = overlayCause(gaps, clock.Interval{End: expiredBefore}, cluster.CauseExpired)
 	}
 	for _, loss := range facts.Camera.Losses {
 		if loss.IsAfterSeal && loss.Interval.Overlaps(h.Interval) {
@@ -62,6 +68,25 @@ func explainHole(facts Facts, h hole) []Gap {
 		gaps = overlayCause(gaps, removal, cluster.CauseCameraRemoved)
 	}
 	return absorbFailedStart(mergeGaps(gaps))
+}
+
+// addSealedNeighbors replaces a neighbor of h that is expired or unreadable with the edge of its sealed epoch, so that
+// the cause of h does not change with it.
+func addSealedNeighbors(camera cluster.Camera, h hole) hole {
+	if h.before != nil && h.after != nil {
+		return h
+	}
+	for _, epoch := range camera.Epochs {
+		if seal := epoch.Seal; seal != nil && seal.LastSequence > 0 && !epoch.Import {
+			run := segment.Run{Epoch: epoch.Number, First: 1, Last: seal.LastSequence, Start: seal.Start, End: seal.End}
+			if h.before == nil && seal.End == h.Start {
+				h.before = new(run)
+			} else if h.after == nil && seal.Start == h.End {
+				h.after = new(run)
+			}
+		}
+	}
+	return h
 }
 
 func appendMarkers(markers []marker, facts Facts, h hole) []marker {

@@ -65,6 +65,8 @@ type Facts struct {
 	Status *cluster.CameraStatus
 	// OwnerDownSince is the DownSince of that node.
 	OwnerDownSince clock.Time
+	// ExpiryTime is that of cluster.Settings.
+	ExpiryTime clock.Time
 	// Now is a time before Log was read, so that a slow read does not look like missing video.
 	Now clock.Time
 }
