@@ -1,0 +1,16 @@
+# The upgrade from 62b128f lost alerts
+
+**Found by** the operator tester, a model, on real processes: one of seven record machines failed and was decommissioned during the upgrade, and its partner
+was down for 8 s as the event group formed. 8 of 15 alerts were in no list afterwards. Before the group formed, lists omitted them with 200.
+
+**Cause.** Under group version zero an event is on two machines, and nothing restores the copy of a removed node. All machines but one still counted as a read
+quorum, for lists and for the group's first copy. A snapshot's 404 made the same assumption, and so did a removal from a machine with two record nodes.
+
+**Fix.** With a removed record node in the registry, that quorum reads every machine. The node stays registered until the group exists. A snapshot that a
+removed node had is absent only if every node says so. Requiring every machine in all upgrades was rejected: one failed event store would stop all lists.
+
+**Cost.** In a cluster that has removed a record node, event lists get 503 while any record machine is down, until the first copy ends. A removal that did copy
+its events counts too, since a leader of 62b128f does not record the difference.
+
+**Tests.** `TestEventsOfARemovedNodeAreReadAndCopiedFromItsPartner`, `TestFirstCopyNeedsEveryMachineOnceARecordNodeIsRemoved` and
+`TestRemovedRecordNodeStaysRegisteredUntilTheEventGroupExists`. The tester's script then missed 0 of 15 alerts.
