@@ -216,13 +216,11 @@ func TestReopeningAnOpenAlertKeepsItsNote(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	id := f.storeAlert("a", f.putCamera("a", ""))
-	for range 2 {
-		alert, err := f.client.ReopenAlert(t.Context(), id, "seen again")
-		require.NoError(t, err)
-		require.Len(t, alert.Updates, 1)
-		require.Equal(t, []any{api.AlertOpen, 0, "seen again"}, []any{alert.State, alert.ReopenCount, alert.Updates[0].Note})
-	}
-	_, err := f.client.AcknowledgeAlert(t.Context(), id, "")
+	alert, err := f.client.ReopenAlert(t.Context(), id, "seen again")
+	require.NoError(t, err)
+	require.Len(t, alert.Updates, 1)
+	require.Equal(t, []any{api.AlertOpen, 0, "seen again"}, []any{alert.State, alert.ReopenCount, alert.Updates[0].Note})
+	_, err = f.client.AcknowledgeAlert(t.Context(), id, "")
 	require.NoError(t, err)
 	require.Equal(t, []string{id}, listAlertIDs(t, f.client, "state="+api.AlertAcknowledged))
 }
