@@ -10,7 +10,8 @@ recognized was then lost at each value. The earlier fix stays: a frozen camera t
 
 **Fix.** The size of the differences does not separate the cases: their root mean square is 0.38 levels for weak noise and up to 0.4 for a recognized freeze. Their
 extent does. Weak noise changes at least 80% of the cells between two checks, and an encoder that refines a recognized freeze at most 69%, after its first seconds.
-A picture in which three quarters of the cells have changed slightly is now live, with or without a clock.
+A picture in which three quarters of the cells have changed slightly, and none by more than 2.5 levels, is now live, with or without a clock. The first version lacked the second condition,
+and lost the freeze of an earlier reproduction, whose renditions at 256 kbit/s form a cycle (`TestCycleOfRenditionsWithFaintDifferencesIsFrozen`).
 
 **Measured.** x264 clips of two scenes at 128 kbit/s to 1 Mbit/s and two constant qualities. Of 24 live ones whose noise falls from 10 to 2, 7 were `frozen`, and now none.
 The same 16 of 32 freezes are recognized, one of them 3 s later. On real processes, none of the tester's 12 settings is `frozen`.

@@ -238,3 +238,28 @@ func TestFaintNoiseIsLiveUntilItEnds(t *testing.T) {
 		}
 	}
 }
+
+// At a low bitrate, each keyframe of a frozen picture changes most cells slightly and a few of them more.
+func TestCycleOfRenditionsWithFaintDifferencesIsFrozen(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 2))
+	renditions := [2]detector.Picture{
+		mediatest.Scene{NoiseAmplitude: 2.2}.Render(random),
+		mediatest.Scene{NoiseAmplitude: 2.2, Light: func(point image.Point, luma float64) float64 {
+			if point.X%32 < 4 && point.Y%32 < 8 {
+				return luma + 5
+			}
+			return luma
+		}}.Render(random),
+	}
+	var monitor Monitor
+	var cause cluster.BlindCause
+	for second := range 40 {
+		picture := renditions[second%2]
+		if second < 12 {
+			picture = mediatest.Scene{NoiseAmplitude: 6}.Render(random)
+		}
+		cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), picture)
+	}
+	require.Equal(t, cluster.BlindFrozen, cause)
+}

@@ -66,8 +66,8 @@ func compareTiles(cells *detector.Cells, rendition []uint8) (isNoisy, hasCoheren
 	return noisyCount > 0 && noisyTileDivisor*noisyCount >= tileCount, hasCoherentChange
 }
 
-// hasFaintNoise reports whether three quarters of the cells have changed by more than one level of one pixel, and at most by
-// maxEqualDifference. A sensor's noise reaches every cell, whereas an encoder that refines a frozen picture skips more of them.
+// hasFaintNoise reports whether three quarters of the cells have changed by more than one level of one pixel, and none by more than
+// maxEqualDifference. A sensor's noise reaches every cell evenly. An encoder that refines a frozen picture skips cells, or changes some far more.
 func hasFaintNoise(means, previousMeans []float32) bool {
 	const minDifference = 1.5 / (detector.CellSize * detector.CellSize)
 	if len(means) != len(previousMeans) {
@@ -75,8 +75,9 @@ func hasFaintNoise(means, previousMeans []float32) bool {
 	}
 	changedCount := 0
 	for index, mean := range means {
-		if difference := max(mean-previousMeans[index], previousMeans[index]-mean); difference > minDifference &&
-			difference <= maxEqualDifference {
+		if difference := max(mean-previousMeans[index], previousMeans[index]-mean); difference > maxEqualDifference {
+			return false
+		} else if difference > minDifference {
 			changedCount++
 		}
 	}
