@@ -30,7 +30,11 @@ before the first heartbeat kept the machine's own time. The leader chose the clo
 **Cost.** A machine with a wrong clock reconnects once, which can cost a GOP. A cold start without record nodes waits 4 s instead of 1 s. While a sole control machine is the only one running, it
 moves no camera and accepts no change.
 
-**Still open.** An alert that is raised before the first heartbeat has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); holding it until control answers would stop alerts in an outage of control. Wall clocks that agree on a future time at a cold start are
+**Alerts during an outage of control.** On real processes, a capture node that restarted 1 h ahead dated an alert 3,600 s in the future, although the gateway that delivered it had the cluster
+time. While its heartbeats fail, an unsynchronized capture node now asks its gateways, control nodes and record subset for their time. The same alert is then right to 0.01 s, and the
+node no longer reconnects when control returns. Nodes of `050efbe` do not answer. `TestCaptureNodeWithoutALeaderTakesTheClockOfASynchronizedPeer` shows it.
+
+**Still open.** An alert that is raised before the node reaches any synchronized node has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); holding it until control answers would stop alerts in an outage of control. Wall clocks that agree on a future time at a cold start are
 indistinguishable from downtime. The control fixer, a model, tried stepping back once most clocks are corrected, on real processes that had started 10 minutes ahead.
 Revisions and the log's end stay in the future, so new video was still 583 s ahead instead of 599 s. It was also compressed to half its duration, with 32 false gaps. It was not kept.
 

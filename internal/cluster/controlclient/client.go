@@ -78,6 +78,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})
 	GetControlAddressMethod.Handle(env.Server, rpc.FromControl, c.getControlAddress)
+	getClusterTimeMethod.Handle(env.Server, rpc.FromCapture, c.getClusterTime)
 	c.SetCapacity(options.Capacity)
 	c.loadGeneration()
 	persistedWallOffset := c.loadView()

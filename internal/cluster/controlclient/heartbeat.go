@@ -139,8 +139,15 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error
 	}
 	s.registered = nil
 
+	peerContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	var peerSamples <-chan clockSample
+	if isRetry && !heartbeat.Synchronized && s.role == cluster.RoleCapture {
+		peerSamples = s.requestPeerClocks(peerContext)
+	}
 	result := s.deliverHeartbeat(ctx, heartbeat)
 	if result.err != nil {
+		s.adoptPeerClock(peerSamples)
 		return result.err
 	}
 	s.adoptGeneration(result.Generation)
