@@ -20,6 +20,11 @@ times have holes. A GOP with a step is no longer checked.
 
 **Leading pictures of an IDR picture.** The history tester, a model, discarded 5 frames before one, without a gap: once a stream had such pictures, that interval was not checked. It may now exceed a frame
 interval only by as many as the stream has had: `TestDiscardBeforeAnIDRPictureWithLeadingPicturesIsAGap`.
+The encoder's first IDR picture has none, so a session that started with it got a false gap at the second. Such a picture is now held until its own leading pictures have
+filled the interval or another frame arrives. This also delays the IDR picture after a real discard by those few frames.
 
 **Open.** B-frames that nothing received refers to can be discarded within a GOP without a gap (`TestDiscardOfAnUnreferencedBFrameIsAGap`). The video stays decodable, and a gap would cost the rest of
-the GOP, since playback resumes only at a keyframe. No fix was tried.
+the GOP, since playback resumes only at a keyframe. No fix was tried. A fuzz run's silent hole of 3 frames in open-GOP H.265 did not repeat in one more run. In a sweep of every discard of 1 to 8 frames at 58 positions of three
+open-GOP clips, the only silent ones with a reference picture were of that size: all three leading pictures of a CRA picture, which refer to each other while no trailing picture may.
+
+A pause just before a keyframe keeps its false gap. Its timestamps and frame counts equal those of a camera that discards a keyframe and forces the next, so that hole would become silent.

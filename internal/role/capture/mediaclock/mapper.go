@@ -39,6 +39,10 @@ type Position struct {
 	// MayLowerRate is true if the only evidence of that loss is a long interval after a complete GOP.
 	// ConfirmsLowerRate is true for the next frame if its interval is as long, so that there was no loss.
 	MayLowerRate, ConfirmsLowerRate bool
+	// RequiredLeadingCount is positive if the only evidence of that loss is the interval before an IDR picture. There was no
+	// loss if that many frames with IsLeading follow, which are shown before that picture.
+	RequiredLeadingCount int
+	IsLeading            bool
 
 	sample               Sample
 	decode, presentation time.Duration

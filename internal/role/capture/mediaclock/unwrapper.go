@@ -78,9 +78,12 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 		position.isAfterStep = u.getAdvanceTicks(sample.Timestamp) != advanceTicks
 		position.steppedBack = u.getAdvanceTicks(sample.Timestamp) < min(advanceTicks, 0)
 		u.compareWithJump(&position, advanceTicks)
-		position.LossBefore = position.LossBefore || u.hasReorderedLoss(position, advanceTicks)
+		if !position.LossBefore {
+			position.LossBefore, position.RequiredLeadingCount = u.findReorderedLoss(position, advanceTicks)
+		}
 	}
 	u.gop.addFrame(position, advanceTicks)
+	position.IsLeading = u.gop.leadingCount > 0
 	position.presentation = convertToDuration(u.newestTicks + advanceTicks)
 	u.newestTimestamp, u.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), u.newestTicks+max(advanceTicks, 0)
 	// The keyframe of a closed GOP interrupts the pattern, which continues after it.
@@ -111,19 +114,24 @@ func (u *unwrapper) compareWithJump(position *Position, advanceTicks int64) {
 	}
 }
 
-// hasReorderedLoss reports whether the GOP before a keyframe lacks its last frames in decode order. With B-frames they
+// findReorderedLoss reports whether the GOP before a keyframe lacks its last frames in decode order. With B-frames they
 // leave a hole in the sorted presentation times, which need not be next to the keyframe.
-func (u *unwrapper) hasReorderedLoss(position Position, advanceTicks int64) bool {
-	sample := position.sample
+func (u *unwrapper) findReorderedLoss(position Position, advanceTicks int64) (hasLoss bool, requiredLeadingCount int) {
+	sample, intervals := position.sample, &u.order.intervals
 	hasEstimatedTimes := position.isAfterStep || u.gop.hasStep
-	if !sample.Keyframe || sample.ReorderDepth == 0 || hasEstimatedTimes || u.gop.frameCount == 0 || u.gop.isComplete() {
-		return false
+	if !sample.Keyframe || sample.ReorderDepth == 0 || hasEstimatedTimes || u.gop.frameCount == 0 || u.gop.isComplete() ||
+		intervals.count < minIntervalCount {
+		return false, 0
 	}
-	spacing := u.order.getLargestPendingSpacing()
-	if sample.IsIDR { // Of later frames, only its leading ones can fill the interval before it.
-		spacing = max(spacing, convertToDuration(advanceTicks)-time.Duration(u.gop.maxLeadingCount)*u.order.getInterval())
+	if intervals.isUnusual(u.order.getLargestPendingSpacing()) {
+		return true, 0
 	}
-	return u.order.intervals.count >= minIntervalCount && u.order.intervals.isUnusual(spacing)
+	// Of later frames, only its leading ones can fill the interval before an IDR picture.
+	advance, interval := convertToDuration(advanceTicks), u.order.getInterval()
+	if !sample.IsIDR || !intervals.isUnusual(advance-time.Duration(u.gop.maxLeadingCount)*interval) {
+		return false, 0
+	}
+	return true, int(advance.Round(interval)/interval) - 1
 }
 
 // classifyAdvance returns the frame's distance from the newest one with any clock step removed.

@@ -19,6 +19,8 @@ const (
 	mayFollowDiscard
 	// mayLowerRate is a keyframe after a jump in time that may be the first interval of a lower frame rate.
 	mayLowerRate
+	// mayHaveLeadingFrames is an IDR picture after a jump in time that its leading pictures may fill.
+	mayHaveLeadingFrames
 )
 
 // verdict is what the frames so far say about an ambiguity.
@@ -48,6 +50,8 @@ func (p *pipeline) findAmbiguity(latest *pendingFrame) ambiguity {
 		return mayFollowDiscard
 	case latest.position.MayLowerRate:
 		return mayLowerRate
+	case latest.position.RequiredLeadingCount > 0:
+		return mayHaveLeadingFrames
 	default:
 		return unambiguous
 	}
@@ -66,6 +70,13 @@ func (p *pipeline) resolveAmbiguity(latest *pendingFrame) {
 	case mayFollowDiscard:
 		result = p.parameters.discards.suspicion.verdict
 		p.applyDiscardVerdict(result)
+	case mayHaveLeadingFrames:
+		if latest.position.IsLeading && latest.brokenBy == "" {
+			held.position.RequiredLeadingCount--
+			if held.position.LossBefore = held.position.RequiredLeadingCount > 0; held.position.LossBefore {
+				result = undecided
+			}
+		}
 	default:
 		held.position.LossBefore = !latest.position.ConfirmsLowerRate || latest.brokenBy != ""
 	}

@@ -88,24 +88,31 @@ func TestDiscardOfAnUnreferencedBFrameIsAGap(t *testing.T) {
 	})
 }
 
+func TestDiscardOfAllLeadingPicturesOfAnOpenGOPIsAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H265+":keyint=24:min-keyint=24:bframes=3:b-adapt=0:open-gop=1")
+	require.True(t, frames[45].Keyframe)
+	losses := feedEncodedFrames(slices.Concat(frames[:46], frames[49:]), 1).losses
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Contains(t, losses, cluster.CauseCameraStalled)
+	})
+}
+
 func TestDiscardBeforeAnIDRPictureWithLeadingPicturesIsAGap(t *testing.T) {
 	frames := encodeFrames(t, mediatest.H265+":keyint=48:min-keyint=48:bframes=3:b-adapt=0:radl=2")
-	requireNoGap := func(t knownbug.T, start int) {
+	// The encoder's first IDR picture has no leading pictures, so those of the second are unexpected.
+	for start := range 50 {
 		losses := feedEncodedFrames(frames[start:], 1).losses[1:]
 		require.Equal(t, make([]cluster.GapCause, len(losses)), losses, "from %d", start)
 	}
-	for start := 1; start < 50; start++ {
-		requireNoGap(t, start)
-	}
-	// The encoder's first IDR picture has no leading pictures, so those of the second are unexpected.
-	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoGap(t, 0) })
 	findNextKeyframe := func() int {
 		return 1 + slices.IndexFunc(frames[1:], func(frame media.Frame) bool { return frame.Keyframe })
 	}
-	frames = frames[findNextKeyframe():]
-	keyframeIndex := findNextKeyframe()
-	for count := 1; count <= 16; count++ {
-		require.True(t, isDiscardListed(frames, keyframeIndex-count, count), count)
+	for range 2 {
+		keyframeIndex := findNextKeyframe()
+		for count := 1; count <= 16; count++ {
+			require.True(t, isDiscardListed(frames, keyframeIndex-count, count), count)
+		}
+		frames = frames[keyframeIndex:]
 	}
 }
 
