@@ -56,6 +56,7 @@ type pipeline struct {
 	mainClient        atomic.Pointer[rtsp.Client]
 	lane              atomic.Pointer[analysis.Lane] // nil without a substream
 	substreamError    atomic.Pointer[error]
+	substreamYield    substreamYield
 	isRefused         atomic.Bool  // see cluster.SessionReport
 	lastArrival       atomicTime   // of a main-stream frame
 	frameInterval     atomic.Int64 // its usual distance from the next, in nanoseconds

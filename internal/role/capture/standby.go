@@ -86,6 +86,7 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 	for _, status := range statuses {
 		if follower := followers[status.Camera]; follower != nil {
 			follower.followWriter(name, newWriterProgress(status))
+			follower.observeOwnerSubstream(name, status)
 			// A node that has just started and waits for its first keyframe has observed no silence.
 			hasObserved := status.ReceivedUntil != 0 || status.Cause != ""
 			if now := m.env.Clock.Now(); hasObserved && now.Sub(status.ReceivedUntil) > silenceThreshold {
@@ -96,6 +97,7 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 		}
 	}
 	for _, follower := range followers {
+		follower.substreamYield.setOwnerRefused(false)
 		progress := follower.getWriterProgress(name)
 		progress.node, progress.isSilent, progress.hasStopped = name, err != nil, err == nil
 		follower.writerProgress.Store(&progress)

@@ -2,9 +2,11 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
@@ -116,6 +118,9 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 			err = session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 				p.gate.waitIfOverdue()
 				p.substreamError.Store(nil)
+				if p.isStandby() && p.substreamYield.isDue(time.Now()) {
+					return errSubstreamYielded
+				}
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
 					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
 					lane.SetMainParameters(p.mainFeed.GetParameters())
@@ -131,6 +136,9 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 			})
 		}
 		p.substreamError.Store(&err)
+		if errors.Is(err, errSubstreamYielded) {
+			concurrency.Sleep(ctx, yieldDuration)
+		}
 	})
 }
 

@@ -1,0 +1,92 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
+)
+
+// nodeDirectory is a view that has only nodes.
+type nodeDirectory struct {
+	controlClient
+	nodes map[string]cluster.Node
+}
+
+func (d nodeDirectory) GetNode(name string) (cluster.Node, bool) {
+	peer, found := d.nodes[name]
+	return peer, found
+}
+
+// startSubstream runs the substream of camera on a node of its own, without the rest of the pipeline.
+func startSubstream(t *testing.T, name string, camera cluster.Camera) *pipeline {
+	env, control := nodetest.NewEnv(t, name, cluster.RoleCapture), &eventlogtest.Control{}
+	eventEnv := env.GetEventEnvironment()
+	eventEnv.DataDir = t.TempDir()
+	events := publisher.New(eventEnv, control)
+	t.Cleanup(events.Close)
+	dispatcher := analysis.NewDispatcher(analysis.Config{
+		NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server,
+	}, control, events)
+	t.Cleanup(dispatcher.Close)
+	p := &pipeline{services: &services{env: env}, id: camera.ID}
+	p.segmenter, p.backlog = newSegmenter(camera.ID, time.Second, nil), newBacklog(camera.ID, nil, &p.budget)
+	p.camera.Store(&camera)
+	p.useConfiguredCredentials()
+	p.lane.Store(dispatcher.OpenLane(camera))
+	task := streamTask{run: p.runSubstream}
+	task.setSource(t.Context(), streamSource{url: camera.Spec.SubURL})
+	t.Cleanup(task.stop)
+	return p
+}
+
+func TestStandbyYieldsTheOnlySubstreamSessionToTheOwner(t *testing.T) {
+	t.Parallel()
+	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
+	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{
+		ID: testCameraID, Main: stream, Sub: stream, Behavior: simulator.Behavior{SingleSession: true},
+	}}})
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	camera := cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby", Spec: cluster.CameraSpec{
+		SubURL: server.ListCameras()[0].SubURL, Detector: cluster.DetectorSynthetic,
+	}}
+	standby := startSubstream(t, "standby", camera)
+	waitUntil(t, "the standby has the session", standby.lane.Load().HasKeyframe)
+	owner := startSubstream(t, "owner", camera)
+	captureapi.GetCameraStatus.Handle(owner.env.Server, rpc.FromCapture,
+		(&supervisor{services: owner.services, pipelines: map[string]*pipeline{testCameraID: owner}}).getCameraStatus)
+	standby.control = nodeDirectory{nodes: map[string]cluster.Node{"owner": {Address: owner.env.Config.Advertise}}}
+	monitor := writerMonitor{services: standby.services}
+	waitUntil(t, "the owner has the session", func() bool {
+		monitor.pollWriter("owner", map[string]*pipeline{testCameraID: standby})
+		return owner.lane.Load().HasKeyframe()
+	})
+}
+
+func TestStandbyRarelyYieldsToAnOwnerThatStaysRefused(t *testing.T) {
+	var yield substreamYield
+	start := time.Now()
+	countYields := func(isOwnerRefused bool, duration time.Duration) (count int) {
+		for end := start.Add(duration); start.Before(end); start = start.Add(writerPollInterval) {
+			if yield.setOwnerRefused(isOwnerRefused); yield.isDue(start) {
+				count++
+			}
+		}
+		return count
+	}
+	require.Zero(t, countYields(true, 2*redialInterval), "both nodes reconnect to a camera without a limit")
+	require.Zero(t, countYields(false, time.Minute))
+	require.Equal(t, 4, countYields(true, time.Hour))
+	require.Zero(t, countYields(false, time.Second))
+	require.Equal(t, 1, countYields(true, 2*time.Second))
+}
