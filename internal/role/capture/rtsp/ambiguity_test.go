@@ -247,6 +247,18 @@ func TestH265IntraRefreshIsRecordedFromTheFirstStartOfACycle(t *testing.T) {
 	}
 }
 
+func TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardInASessionThatBeganWithAnIDRPicture(t *testing.T) {
+	frames := repeatParameterSets(encodeFrames(t, mediatest.H265+":intra-refresh=1"), encodedGOPLength)
+	for index := range frames {
+		frames[index].Keyframe = index == 0
+	}
+	for _, index := range []int{10, 30, 55} {
+		expected := make([]cluster.GapCause, len(frames)-encodedGOPLength+index%encodedGOPLength)
+		expected[index] = cluster.CauseCameraStalled
+		require.Equal(t, expected, feedEncodedFrames(slices.Concat(frames[:index], frames[index+4:]), 1).losses, index)
+	}
+}
+
 func TestH265ParameterSetsBeforeAnIntraBlockWithinAGOPAreNoKeyframe(t *testing.T) {
 	// The stream has a keyframe later, so the refreshed columns of its first frames are a coincidence.
 	refreshed, rest := encodeFrames(t, mediatest.H265+":intra-refresh=1")[20:30], encodeFrames(t, mediatest.H265)[50:]

@@ -18,6 +18,8 @@ type refreshDetector struct {
 	// hadKeyframes is true if the stream's previous session had periodic keyframes.
 	hadKeyframes  bool
 	keyframeCount int
+	// isIntactSinceKeyframe is true from a keyframe until a loss.
+	isIntactSinceKeyframe bool
 	// absentSince is the arrival of the first frame, the last keyframe or the first frame after the last loss.
 	absentSince    clock.Time
 	isIntraRefresh bool
@@ -49,6 +51,11 @@ func (d *refreshDetector) hasPeriodicKeyframes() bool {
 	return !d.isIntraRefresh && (d.hadKeyframes || d.keyframeCount > 1)
 }
 
+// observeLoss takes the arrival of a frame whose predecessor was not received.
+func (d *refreshDetector) observeLoss(arrival clock.Time) {
+	d.absentSince, d.isIntactSinceKeyframe = arrival, false
+}
+
 // observeFirstBlock takes each frame without parameter sets while firstFrameVerdict is undecided.
 func (d *refreshDetector) observeFirstBlock(isCertainlyIntra bool) {
 	if isCertainlyIntra {
@@ -62,17 +69,20 @@ func (d *refreshDetector) observeFirstBlock(isCertainlyIntra bool) {
 func (d *refreshDetector) observeFrame(arrival clock.Time, isKeyframe bool, sets setRepetition, isAfterLoss bool) bool {
 	isFirst := d.absentSince == 0
 	d.isCandidate = false
-	if isFirst || isKeyframe || isAfterLoss {
-		d.absentSince = arrival
+	if isFirst || isAfterLoss {
+		d.observeLoss(arrival)
 	}
 	if isKeyframe {
 		d.keyframeCount++
+		d.absentSince, d.isIntactSinceKeyframe = arrival, true
 		d.isIntraRefresh, d.firstFrameVerdict = false, refuted
 		return true
 	}
 	d.isIntraRefresh = d.isIntraRefresh || arrival.Sub(d.absentSince) > maxSuspension
 	d.hasSetsWithinCycle = d.hasSetsWithinCycle || sets == setsBeforePredictedBlock && !isFirst
-	isMarked := sets == setsBeforeIntraBlock && d.keyframeCount == 0 && !d.hadKeyframes && !d.hasSetsWithinCycle
+	// An encoder with intra refresh begins with its only keyframe. After a loss, such a session is like one without it.
+	needsCycle := !d.isIntactSinceKeyframe && d.keyframeCount <= 1 && !d.hadKeyframes
+	isMarked := sets == setsBeforeIntraBlock && needsCycle && !d.hasSetsWithinCycle
 	isStart := !isFirst && (isMarked || d.isIntraRefresh && sets != noRepeatedSets)
 	switch isPending := d.firstFrameVerdict == undecided; {
 	case isPending && (d.isIntraRefresh || isMarked && (d.predictedLead >= minPredictedLead || !d.needsConfirmation)):

@@ -88,7 +88,8 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		return
 	}
 	if sample.Keyframe = keyframe; p.parameters.discards.observeFrame(firstSlice, sample, position.IsAfterStep()) {
-		p.brokenBy, p.parameters.refresh.absentSince = cmp.Or(p.brokenBy, cluster.CauseCameraStalled), unit.arrival
+		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
+		p.parameters.refresh.observeLoss(unit.arrival)
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
 		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
