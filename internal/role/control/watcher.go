@@ -200,6 +200,14 @@ func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, top
 			needed[node.Name] = node
 		}
 	}
+	if w.role == cluster.RoleCapture {
+		// Its view returns these removals to an outdated state, since the gateways can be lost with the control machines.
+		for name, node := range current.nodes {
+			if node.State == cluster.NodeRemoved && node.Role != cluster.RoleRecord && node.Role != cluster.RoleControl {
+				needed[name] = node
+			}
+		}
+	}
 	for name := range w.sentNodes {
 		if _, isNeeded := needed[name]; !isNeeded {
 			update.DeletedNodes = append(update.DeletedNodes, name)

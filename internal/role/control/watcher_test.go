@@ -1,0 +1,36 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+)
+
+func TestCaptureViewReturnsALostDecommission(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.RoleDetect, cluster.RoleCapture, cluster.RoleGateway} {
+		runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+			h.startNode("remaining", role)
+			h.startNode("leaving", role)
+			h.advanceTime(time.Second)
+			image := h.clone()
+			delete(h.running, "leaving")
+			h.advanceTime(time.Minute)
+			h.changeNodeState("leaving", cluster.NodeDecommissioning)
+			h.advanceTime(time.Minute)
+			require.Equal(t, cluster.NodeRemoved, h.nodes["leaving"].State)
+			view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
+				buildUpdate(&h.state, h.getLayout().Topology, nil)
+
+			h.electSoleLeader(image, Config{})
+			h.advanceTime(time.Second)
+			require.Nil(t, h.recoverObjects(&controlclient.RecoverRequest{
+				LostAfter: h.header.Skipped[len(h.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
+			}, false))
+			require.Equal(t, cluster.NodeRemoved, h.nodes["leaving"].State, role)
+		})
+	}
+}

@@ -1,0 +1,9 @@
+# recover-quorum undid a decommission
+
+**Found by** the operator tester, a model, and repeated on real processes: a detect node was decommissioned while one control machine was down. The other two were
+lost with their gateways, and after `recover-quorum` on the first, the detect node was `node_down`.
+
+**Cause.** Views return the changes that a survivor lacks, but only a gateway's view had removed nodes.
+
+**Fix.** A capture node's view also has the removed capture, detect and gateway nodes. **Cost:** one entry for each, for 30 days.
+**Test:** `TestCaptureViewReturnsALostDecommission`.
