@@ -1,0 +1,36 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+)
+
+func TestOnlyAnOwnerThatMissesARunningRecordNodeIsIsolated(t *testing.T) {
+	for _, isRecordNodeRunning := range []bool{true, false} {
+		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+			if !isRecordNodeRunning {
+				delete(h.running, "record-0")
+			}
+			wasIsolated := false
+			for wait := tickInterval; wait < 10*time.Second; wait += tickInterval {
+				h.running["capture-0"].Report.Capture = &cluster.CaptureReport{
+					CameraCount: 1, StreamingCount: 1, UnreachableRecordNodes: []string{"record-0"},
+					Sessions: []cluster.SessionReport{{Camera: "0", IsConnected: true, StorageWait: wait}},
+				}
+				h.advanceTime(tickInterval)
+				wasIsolated = wasIsolated || slices.Contains(h.listWarningCodes(), "capture_isolated")
+			}
+			if isRecordNodeRunning {
+				require.True(t, wasIsolated)
+			} else {
+				knownbug.ExpectFailure(t, "false-capture-isolated", func(t knownbug.T) { require.False(t, wasIsolated) })
+			}
+		})
+	}
+}
