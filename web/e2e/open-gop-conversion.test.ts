@@ -2,7 +2,7 @@ import { execFileSync } from 'node:child_process';
 import { EncodedPacketSink, type EncodedPacket } from 'mediabunny';
 import { expect, test } from 'vitest';
 import { isIdrPicture, OpenGopConverter } from '../src/player/open-gop';
-import { convertOpenGopTrack, openVideoTrack, startsInOpenGop } from '../src/player/open-gop-track';
+import { convertOpenGopTrack, openVideoTrack } from '../src/player/open-gop-track';
 
 const runFfmpeg = (options: string, input?: Uint8Array) => execFileSync('ffmpeg', options.split(' '), { input });
 
@@ -46,7 +46,7 @@ test.each([
   'b-adapt=0:ref=6:bframes=5:b-pyramid=strict:cqm=jvt:deblock=1,1',
 ])('H.264 with open GOPs and %s has the same pictures from each converted keyframe', async (settings) => {
   const { track, config } = await encodeOpenGopTrack(settings);
-  expect(await convertOpenGopTrack(track)).toBe(track);
+  expect((await convertOpenGopTrack(track)).track).toBe(track);
   const packets = await readPackets(new EncodedPacketSink(track));
   const expected = decodeChecksums(packets.map(({ data }) => data));
   const keyframes = packets.slice(1).filter(({ type }) => type === 'key');
@@ -76,7 +76,30 @@ test.each([
   );
   const track = await openVideoTrack(Uint8Array.from(file).buffer);
   if (!track) throw new Error('The encoded file has no video track.');
-  expect(await startsInOpenGop(track)).toBe(false);
+  expect((await convertOpenGopTrack(track)).startType).toBe('idr');
   const keyframes = (await readPackets(new EncodedPacketSink(track))).filter(({ type }) => type === 'key');
   expect(keyframes.map(({ data }) => isIdrPicture(data, encoder.includes('265')))).toEqual([true, !openGop]);
 });
+
+test.each(['bframes=0', 'bframes=0:cabac=0:slices=3', 'bframes=3:b-adapt=0'])(
+  'H.264 with intra refresh and %s has the same pictures from a cycle after each converted keyframe',
+  async (settings) => {
+    const { track, config } = await encodeOpenGopTrack(`open-gop=0:intra-refresh=1:ref=1:b-pyramid=none:${settings}`);
+    const packets = await readPackets(new EncodedPacketSink(track));
+    const expected = decodeChecksums(packets.map(({ data }) => data));
+    const keyframes = packets.slice(1).filter(({ type }) => type === 'key');
+    expect(keyframes.length).toBeGreaterThan(5);
+    for (const [index, keyframe] of keyframes.slice(0, -1).entries()) {
+      const converter = OpenGopConverter.createFor(config, keyframe);
+      const frames = packets
+        .slice(packets.indexOf(keyframe))
+        .flatMap((packet) => converter?.convertFrame(packet) ?? []);
+      // The first packet supplies the parameter sets, and the next IDR picture replaces it.
+      const start = [packets[0]?.data, packets[1]?.data, converter?.grayPicture].flatMap((data) => data ?? []);
+      const actual = decodeChecksums([...start, ...frames]);
+      expect(actual).toHaveLength(3 + frames.length);
+      const count = packets.filter(({ timestamp }) => timestamp >= (keyframes[index + 1]?.timestamp ?? 0)).length;
+      expect(actual.slice(-count)).toEqual(expected.slice(-count));
+    }
+  },
+);

@@ -1,5 +1,6 @@
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
+import type { Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Camera } from '../src/api/types';
 import { SECOND } from '../src/lib/time';
@@ -12,6 +13,7 @@ const ENCODER_SETTINGS: Record<string, string> = {
   'closed-gop': 'keyint=25:open-gop=0',
   'open-gop': 'keyint=25:open-gop=1',
   'leading-frames': 'keyint=26:open-gop=1',
+  'intra-refresh': 'keyint=25:intra-refresh=1:bframes=0:ref=1',
 };
 const IDS = Object.keys(ENCODER_SETTINGS);
 
@@ -67,23 +69,41 @@ test('the player shows H.264 that follows a keyframe of an open GOP', async () =
   expect(states).toEqual(['ready', 'ready', 'ready']);
 });
 
-test('a step through open GOPs is one frame, also between media segments', async () => {
-  const [frameDuration, stepCount] = [40, 110];
-  const page = await openPausedPlayer('leading-frames', Date.now() + 4 * SECOND, 8 * SECOND);
-  await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
-  for (const [key, direction] of [
-    ['.', 1],
-    [',', -1],
-  ] as const) {
-    for (let index = 0; index < stepCount; index++)
-      expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
-  }
-});
+/** An eighth of the source is gray, and nearly all of a picture at the start of a decoder's first refresh cycle. */
+const measureGrayShare = (page: Page) =>
+  page
+    .locator('.video-tile canvas')
+    .first()
+    .evaluate((canvas: HTMLCanvasElement) => {
+      const context = new OffscreenCanvas(canvas.width, canvas.height).getContext('2d');
+      context?.drawImage(canvas, 0, 0);
+      const bytes = context?.getImageData(0, 0, canvas.width, canvas.height).data ?? new Uint8ClampedArray();
+      const isGray = (offset: number) => bytes.subarray(offset, offset + 3).every((value) => Math.abs(value - 130) < 6);
+      return bytes.filter((_, offset) => offset % 4 === 0 && isGray(offset)).length / (bytes.length / 4);
+    });
 
-test('live view shows H.264 with open GOPs', async () => {
+test.each(['leading-frames', 'intra-refresh'])(
+  'a step through %s is one complete frame, also between media segments',
+  async (id) => {
+    const [frameDuration, stepCount] = [40, 110];
+    const page = await openPausedPlayer(id, Date.now() + 4 * SECOND, 8 * SECOND);
+    await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
+    for (const [key, direction] of [
+      ['.', 1],
+      [',', -1],
+    ] as const) {
+      for (let index = 0; index < stepCount; index++) {
+        expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
+        if (index % 5 === 0) expect(await measureGrayShare(page)).toBeLessThan(0.3);
+      }
+    }
+  },
+);
+
+test.each(['open-gop', 'intra-refresh'])('live view shows H.264 with %s', async (id) => {
   const page = await openPage(cluster.signInLink);
   await page.getByText('Feed live').waitFor();
-  await goToFragment(page, buildCameraLink(['open-gop']));
+  await goToFragment(page, buildCameraLink([id]));
   await page.locator('.video-tile[data-state=ready]').waitFor();
   const times = new Set<number | undefined>();
   await expect

@@ -11,6 +11,7 @@ import { subscribeToLiveVideo, type LiveFrame, type StreamName } from './live-so
 const MAX_WAITING_FRAME_COUNT = 10;
 const MAX_DRAW_INTERVAL_MS = 500;
 const MICROSECONDS_PER_MS = 1000;
+const GRAY_PICTURE_TIMESTAMP = 0;
 
 /** Decodes a camera's frames as they arrive, and draws the newest at each screen refresh. It buffers nothing. */
 export class LiveVideo {
@@ -71,17 +72,25 @@ export class LiveVideo {
       });
       this.decoder.configure(this.config);
       this.converter = OpenGopConverter.createFor(this.config, frame);
+      const data = this.converter?.grayPicture;
+      if (data) this.decoder.decode(new EncodedVideoChunk({ type: 'key', timestamp: GRAY_PICTURE_TIMESTAMP, data }));
     }
     if (this.decoder?.state !== 'configured') return;
     const data = this.converter ? this.converter.convertFrame(frame) : frame.data;
-    if (data) this.decoder.decode(new EncodedVideoChunk({ ...frame, data }));
+    if (data)
+      this.decoder.decode(
+        new EncodedVideoChunk({ ...frame, data, type: this.converter?.grayPicture ? 'delta' : frame.type }),
+      );
   }
 
   private scheduleDraw(frame: VideoFrame): void {
     this.failureMessage = undefined;
     // Without a GPU, drawing a frame takes longer than decoding it, so a decoder that is behind would stay behind.
     const isBehind = (this.decoder?.decodeQueueSize ?? 0) > 1;
-    if (isBehind && performance.now() - this.drawTime < MAX_DRAW_INTERVAL_MS) {
+    if (
+      frame.timestamp === GRAY_PICTURE_TIMESTAMP ||
+      (isBehind && performance.now() - this.drawTime < MAX_DRAW_INTERVAL_MS)
+    ) {
       frame.close();
       return;
     }

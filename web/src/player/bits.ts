@@ -48,6 +48,15 @@ export class BitWriter {
     }
   }
 
+  /** Each value is below 65,535. */
+  writeGolombs(...values: number[]): void {
+    for (const value of values) {
+      const size = 32 - Math.clz32(value + 1);
+      this.writeBits(0, size - 1);
+      this.writeBits(value + 1, size);
+    }
+  }
+
   /** Copies the bits of source from start to end. */
   copyBits(source: Uint8Array, start: number, end: number): void {
     for (let position = start; position < end;) {

@@ -1,6 +1,7 @@
 import { EncodedPacketSink, VideoSampleSink, type InputVideoTrack, type VideoSample } from 'mediabunny';
 import { SECOND } from '../lib/time';
-import { convertOpenGopTrack, openVideoTrack, startsInOpenGop } from './open-gop-track';
+import { convertOpenGopTrack, openVideoTrack, type StartType } from './open-gop-track';
+import type { MediaSegment } from './playlist';
 
 export const UNSUPPORTED_CODEC_MESSAGE = "This browser cannot decode the camera's codec. Use a link for VLC.";
 /** Far below a frame's duration, and above the rounding of MP4 ticks to microseconds. */
@@ -36,25 +37,35 @@ export class Clip {
     readonly start: number,
     /** When the last frame stops showing. */
     readonly end: number,
-    readonly startsInOpenGop: boolean,
+    readonly startType: StartType,
   ) {}
 
-  /** start is the capture time of the file's time zero. The clip ends before the first keyframe from overlapStart on. */
-  static async parseFile(file: ArrayBuffer, start: number, overlapStart = Infinity): Promise<Clip> {
+  /** The clip has the frames from start, and ends before the first keyframe from overlapStart on. */
+  static async parseFile(
+    file: ArrayBuffer,
+    {
+      start,
+      leadInStart = start,
+      overlapStart = Infinity,
+    }: Pick<MediaSegment, 'start' | 'leadInStart' | 'overlapStart'>,
+  ): Promise<Clip> {
     const original = await openVideoTrack(file);
     if (!original || !(await original.canDecode())) throw new Error(UNSUPPORTED_CODEC_MESSAGE);
-    const track = await convertOpenGopTrack(original);
-    const endTimestamp = await findKeyframeTimestamp(original, (overlapStart - start) / SECOND);
+    const { track, startType, offset } = await convertOpenGopTrack(original);
+    const origin = leadInStart - offset * SECOND;
+    const startTimestamp = (start - origin) / SECOND;
+    const endTimestamp = offset + (await findKeyframeTimestamp(original, (overlapStart - leadInStart) / SECOND));
     const frames: ClipFrame[] = [];
     let end = start;
     for await (const packet of new EncodedPacketSink(track).packets(undefined, undefined, { metadataOnly: true })) {
       const { timestamp, duration, type } = packet;
-      if (timestamp > endTimestamp - TIMESTAMP_TOLERANCE_SECONDS) continue;
-      frames.push({ time: Math.ceil(start + timestamp * SECOND), timestamp, isKeyframe: type === 'key' });
-      end = Math.max(end, start + (timestamp + duration) * SECOND);
+      const upperBound = timestamp + TIMESTAMP_TOLERANCE_SECONDS;
+      if (upperBound < startTimestamp || upperBound > endTimestamp) continue;
+      frames.push({ time: Math.ceil(origin + timestamp * SECOND), timestamp, isKeyframe: type === 'key' });
+      end = Math.max(end, origin + (timestamp + duration) * SECOND);
     }
     frames.sort((first, second) => first.timestamp - second.timestamp);
-    return new Clip(new VideoSampleSink(track), frames, start, end, await startsInOpenGop(original));
+    return new Clip(new VideoSampleSink(track), frames, start, end, startType);
   }
 
   /** With B-frames it is after start. */

@@ -7,9 +7,12 @@ const PROFILES_WITHOUT_CHROMA_FORMAT = [66, 77, 88];
 /** The number of operands of each memory_management_control_operation. */
 const OPERAND_COUNTS = [0, 1, 1, 2, 1, 0, 1];
 
-interface Sps {
+export interface Sps {
+  id: number;
+  macroblockCount: number;
   hasChroma: boolean;
   frameNumberSize: number;
+  /** Zero if the display order is the decode order. */
   orderCountSize: number;
 }
 
@@ -45,7 +48,7 @@ export interface SliceHeader {
   end: number;
 }
 
-/** Holds the parameter sets of progressive video with explicit order counts, and ignores others. */
+/** Holds the parameter sets of progressive video whose pic_order_cnt_type is 0 or 2, and ignores others. */
 export class SliceParser {
   private readonly spsById = new Map<number, Sps>();
   private readonly ppsById = new Map<number, Pps>();
@@ -65,13 +68,15 @@ export class SliceParser {
       if (reader.readFlag()) skipScalingLists(reader);
     }
     const frameNumberSize = reader.readGolomb() + 4;
-    if (reader.readGolomb() !== 0) return; // pic_order_cnt_type
-    const orderCountSize = reader.readGolomb() + 4;
+    const orderCountType = reader.readGolomb();
+    if (orderCountType === 1) return;
+    const orderCountSize = orderCountType === 0 ? reader.readGolomb() + 4 : 0;
     reader.readGolomb();
     reader.readFlag();
-    reader.skipGolombs(2);
+    const macroblockCount = (reader.readGolomb() + 1) * (reader.readGolomb() + 1);
     const isProgressive = reader.readFlag();
-    if (isProgressive) this.spsById.set(id, { hasChroma: chromaFormat > 0, frameNumberSize, orderCountSize });
+    if (isProgressive)
+      this.spsById.set(id, { id, macroblockCount, hasChroma: chromaFormat > 0, frameNumberSize, orderCountSize });
   }
 
   /** Section 7.3.2.2. */
@@ -101,7 +106,7 @@ export class SliceParser {
     if (!sps || type > SLICE_TYPES.i) return undefined;
     const countersStart = reader.position;
     const [frameNumber, orderCount] = [reader.readBits(sps.frameNumberSize), reader.readBits(sps.orderCountSize)];
-    reader.skipGolombs(Number(pps.hasBottomOrderCount) + Number(pps.hasRedundantCount));
+    reader.skipGolombs(Number(pps.hasBottomOrderCount && sps.orderCountSize > 0) + Number(pps.hasRedundantCount));
     if (type !== SLICE_TYPES.i) skipPredictionFields(reader, type, sps, pps);
     const start = reader.position;
     const operations = isReference && reader.readFlag() ? readOperations(reader) : [];

@@ -2,8 +2,10 @@
  * WebCodecs needs an IDR picture at the start of H.264. After any other keyframe, the next pictures release references
  * that the decoder never had, which Chromium treats as fatal. So that keyframe becomes an IDR picture, later pictures
  * are numbered from it, and they no longer release what preceded it. The decoded pixels do not change.
+ * The keyframe of intra refresh is a P picture, which gets a gray IDR picture before it instead.
  */
 import { BitWriter } from './bits';
+import { encodeGrayPicture } from './gray-picture';
 import { NAL_TYPES, SLICE_TYPES, SliceParser, type SliceHeader } from './h264-syntax';
 
 const LENGTH_SIZE = 4;
@@ -33,6 +35,8 @@ export class OpenGopConverter {
   /** The advance of frame_num since the keyframe, which does not wrap. */
   private distance = 0;
   private hasEnded = false;
+  /** Is set for intra refresh. The decoder takes it before the keyframe, and the first refresh cycle shows parts of it. */
+  readonly grayPicture?: Uint8Array;
 
   private constructor(
     private readonly parser: SliceParser,
@@ -40,6 +44,7 @@ export class OpenGopConverter {
     private readonly startTimestamp: number,
   ) {
     this.frameNumber = origin.frameNumber;
+    if (origin.type !== SLICE_TYPES.i) this.grayPicture = joinNalUnits(encodeGrayPicture(origin.sps));
   }
 
   /** Returns undefined if decoding starts at keyframe without a conversion, or none is possible. */
@@ -51,8 +56,8 @@ export class OpenGopConverter {
     const parser = new SliceParser();
     for (const nalUnit of [...listParameterSets(description), ...nalUnits]) addParameterSet(parser, nalUnit);
     const origin = parser.parseHeader(slice);
-    const isIntraReference = origin?.type === SLICE_TYPES.i && origin.marking.end > origin.marking.start;
-    return isIntraReference ? new OpenGopConverter(parser, origin, keyframe.timestamp) : undefined;
+    const isReference = origin && origin.marking.end > origin.marking.start;
+    return isReference ? new OpenGopConverter(parser, origin, keyframe.timestamp) : undefined;
   }
 
   /** Returns true if frames are missing before a later keyframe that is no IDR picture, so that decoding must restart. */
@@ -72,7 +77,7 @@ export class OpenGopConverter {
       nalUnits.map((nalUnit) => {
         addParameterSet(this.parser, nalUnit);
         const header = getType(nalUnit) === NAL_TYPES.slice ? this.parser.parseHeader(nalUnit) : undefined;
-        return header ? this.convertSlice(header, timestamp === this.startTimestamp) : nalUnit;
+        return header ? this.convertSlice(header, timestamp === this.startTimestamp && !this.grayPicture) : nalUnit;
       }),
     );
   }
@@ -86,19 +91,19 @@ export class OpenGopConverter {
     this.distance += this.getAdvance(header);
     this.frameNumber = header.frameNumber;
     this.hasEnded ||= operations.some(({ code }) => code === OPERATIONS.reset);
-    const writer = new BitWriter();
+    const [writer, offset] = [new BitWriter(), Number(!!this.grayPicture)];
     writer.copyBits(payload, 0, 3);
     writer.writeBits(isKeyframe ? NAL_TYPES.idr : NAL_TYPES.slice, 5);
     writer.copyBits(payload, 8, countersStart);
-    writer.writeBits(header.frameNumber - this.origin.frameNumber, sps.frameNumberSize);
+    writer.writeBits(header.frameNumber - this.origin.frameNumber + offset, sps.frameNumberSize);
     if (isKeyframe) writer.writeBits(1, 1); // idr_pic_id 0
-    writer.writeBits(header.orderCount - this.origin.orderCount, sps.orderCountSize);
+    writer.writeBits(header.orderCount - this.origin.orderCount + 2 * offset, sps.orderCountSize);
     writer.copyBits(payload, countersStart + sps.frameNumberSize + sps.orderCountSize, marking.start);
     if (isKeyframe)
       writer.writeBits(0, 2); // no_output_of_prior_pics_flag and long_term_reference_flag
     else writer.copyBits(payload, marking.start, operations[0]?.start ?? marking.end);
     for (const { start, end, code, operands } of isKeyframe ? [] : operations) {
-      const precedesKeyframe = OPERATIONS.byDistance.includes(code) && (operands[0] ?? 0) + 1 > this.distance;
+      const precedesKeyframe = OPERATIONS.byDistance.includes(code) && (operands[0] ?? 0) + 1 > this.distance + offset;
       if (!precedesKeyframe) writer.copyBits(payload, start, end);
     }
     writer.copyBits(payload, marking.end, header.end);

@@ -8,6 +8,8 @@ export interface MediaSegment extends Interval {
   initUrl: URL;
   /** Is set if url has video of the next segment, which starts at this time. */
   overlapStart?: number;
+  /** Is set if url begins with the previous segment, which starts at this time. That is then its media time zero. */
+  leadInStart?: number;
 }
 
 /**
@@ -21,6 +23,17 @@ export function addOverlap(segments: MediaSegment[], overlapMs: number): MediaSe
     const url = new URL(segment.url);
     url.searchParams.set('end', new Date(Math.min(segment.end + overlapMs, successor.end)).toISOString());
     return { ...segment, url, overlapStart: segment.end };
+  });
+}
+
+/** Adds its predecessor to the URL of each segment. With intra refresh, pictures are complete only after a whole cycle. */
+export function addLeadIn(segments: MediaSegment[]): MediaSegment[] {
+  return segments.map((segment, index) => {
+    const predecessor = segments[index - 1];
+    if (predecessor?.end !== segment.start) return segment;
+    const url = new URL(predecessor.url);
+    url.searchParams.set('end', segment.url.searchParams.get('end') ?? '');
+    return { ...segment, url, initUrl: predecessor.initUrl, leadInStart: predecessor.start };
   });
 }
 

@@ -7,7 +7,7 @@ const MAX_IMAGE_WIDTH = 960;
 export async function decodeRecordedFrame(alertId: string, time: number, signal: AbortSignal): Promise<Blob> {
   const response = await fetchResponse(buildUrl(encodePath`/alerts/${alertId}/frame.mp4`), { signal });
   const start = Date.parse(response.headers.get('Faircam-Start-Time') ?? '');
-  const clip = await Clip.parseFile(await response.arrayBuffer(), start);
+  const clip = await Clip.parseFile(await response.arrayBuffer(), { start });
   if (clip.end <= time) throw new Error('The frame is not recorded.');
   const sample = await clip.decodeFrame(clip.findFrameIndex(time)).finally(() => clip.releaseDecoder());
   const scale = Math.min(1, MAX_IMAGE_WIDTH / sample.displayWidth);

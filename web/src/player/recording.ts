@@ -5,7 +5,8 @@ import { createLimiter } from '../lib/async';
 import { containsTime, hasOverlap, MINUTE, SECOND, type Interval } from '../lib/time';
 import { getNow } from '../state/clock';
 import { Clip } from './clip';
-import { addOverlap, parsePlaylist, type MediaSegment } from './playlist';
+import type { StartType } from './open-gop-track';
+import { addLeadIn, addOverlap, parsePlaylist, type MediaSegment } from './playlist';
 
 /** The playlist's extent around the playhead. */
 const PLAYLIST_EXTENT = { before: 30 * SECOND, after: 5 * MINUTE };
@@ -45,7 +46,8 @@ export class Recording {
   private listing?: Listing;
   private listingFailure?: Absence;
   private nextListingTime = 0;
-  private hasOpenGops = false;
+  /** That of the first clip that did not start with an IDR picture. */
+  private startType: StartType = 'idr';
   private readonly downloads = new Map<string, Download>();
   private readonly lifetime = new AbortController();
   /** Over HTTP/1.1 a browser has six connections, and four cameras must leave one for an operator's action. */
@@ -165,8 +167,7 @@ export class Recording {
         return '';
       },
     );
-    const listed = parsePlaylist(text, url.href);
-    const segments = this.hasOpenGops ? addOverlap(listed, MAX_REORDER_MS) : listed;
+    const segments = this.extendSegments(parsePlaylist(text, url.href));
     return { window, segments, completeUntil: Math.min(window.end, Math.max(settledUntil, segments.at(-1)?.end ?? 0)) };
   }
 
@@ -181,8 +182,8 @@ export class Recording {
         await this.fetchBlob(segment.initUrl, signal),
         await this.fetchBlob(segment.url, signal),
       ]);
-      const clip = await Clip.parseFile(await new Blob(parts).arrayBuffer(), segment.start, segment.overlapStart);
-      if (clip.startsInOpenGop && !this.hasOpenGops) this.reloadWithOverlap();
+      const clip = await Clip.parseFile(await new Blob(parts).arrayBuffer(), segment);
+      if (clip.startType !== 'idr' && this.startType === 'idr') this.reloadClips(clip.startType);
       else download.result = clip;
     } catch (error) {
       download.result = convertError(error);
@@ -190,9 +191,15 @@ export class Recording {
     }
   }
 
-  private reloadWithOverlap(): void {
-    this.hasOpenGops = true;
-    if (this.listing) this.listing = { ...this.listing, segments: addOverlap(this.listing.segments, MAX_REORDER_MS) };
+  /** Adds the video of its neighbors that each segment needs. */
+  private extendSegments(segments: MediaSegment[]): MediaSegment[] {
+    if (this.startType === 'idr') return segments;
+    return this.startType === 'refresh' ? addLeadIn(segments) : addOverlap(segments, MAX_REORDER_MS);
+  }
+
+  private reloadClips(startType: StartType): void {
+    this.startType = startType;
+    if (this.listing) this.listing = { ...this.listing, segments: this.extendSegments(this.listing.segments) };
     for (const { controller } of this.downloads.values()) controller.abort();
     this.downloads.clear();
   }
