@@ -8,6 +8,6 @@ The client tester, a model, sent 80 alerts to a receiver that handles one reques
 - **Failed attempt:** the window from the first timeout. It drained the simulated burst in 53 s instead of 69, but a healthy camera with one timeout
   waited behind every camera that always hangs.
 - **Rejected:** longer timeouts after each failure, which delay the recovery from a receiver that hung.
-- **Cost:** in simulation a serial receiver needs 2 to 4 times its minimum time for a burst. A camera with two timeouts can wait 10 s for each camera that always hangs.
+- **Cost:** `bug-webhook-retry-behind-hung-cameras.md` has the regression that this caused, and the present cost.
 - **Tests:** `TestSerialReceiverConfirmsEveryMessageOfABurst` fails without the window, and `TestHungCamerasDoNotDelayTheRetryAfterOneTimeout` with the failed attempt.
   `TestDeliveryResumesPromptlyAfterTheReceiverHung` checks the recovery.

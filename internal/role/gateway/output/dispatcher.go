@@ -22,6 +22,10 @@ const (
 
 	firstRetryInterval = 200 * time.Millisecond
 	maxRetryInterval   = attemptTimeout / 2
+	// retryGracePeriod is how long a camera's attempts may time out before it waits for the retryWindow. It then waits
+	// at most twice the excess, whatever other cameras do. That limit is an exponential backoff, so the
+	// retries of any number of cameras fall below the rate of an overloaded receiver.
+	retryGracePeriod = 5 * attemptTimeout / 2
 	// maxRetryAfter bounds the delay that a receiver can request.
 	maxRetryAfter     = time.Hour
 	maxRejectionCount = 3
@@ -46,8 +50,9 @@ type cameraQueue struct {
 	messages  []pendingMessage
 	isFailing bool
 	// timeoutCount is the number of attempts since the last success that failed after slowAttemptDuration or more, as
-	// they do at a proxy's timeout too.
-	timeoutCount int
+	// they do at a proxy's timeout too. They lasted from timeoutsStart to timeoutsEnd.
+	timeoutCount               int
+	timeoutsStart, timeoutsEnd time.Time
 	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
 	// those that failed. Each is nil if the last attempt was not such.
 	suspectSince, failingSince *timeMark
@@ -112,6 +117,7 @@ func (d *dispatcher) queueMessage(added pendingMessage) {
 				*mark = *d.newMark()
 			}
 		}
+		queue.timeoutCount = 0
 		d.group.Go(func() { d.runQueue(queue) })
 	}
 }
@@ -200,10 +206,8 @@ func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) er
 
 // runAttempt reports isRefused for a failure of a blocked camera while the receiver still accepts other messages.
 func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRefused bool, err error) {
-	if queue.timeoutCount > 1 { // The first retry does not wait for cameras whose attempts always hang.
-		if !d.retryWindow.acquireSlot(d.ctx) {
-			return false, d.ctx.Err()
-		}
+	excess := queue.timeoutsEnd.Sub(queue.timeoutsStart) - retryGracePeriod
+	if queue.timeoutCount > 0 && excess > 0 && d.retryWindow.acquireSlot(d.ctx, 2*excess) {
 		defer d.retryWindow.releaseSlot()
 	}
 	if queue.suspectSince != nil { // Only this goroutine writes it.
@@ -229,7 +233,10 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 		queue.timeoutCount = 0
 		d.retryWindow.recordSuccess()
 	} else if time.Since(start) >= slowAttemptDuration {
-		queue.timeoutCount++
+		if queue.timeoutCount++; queue.timeoutCount == 1 {
+			queue.timeoutsStart = start
+		}
+		queue.timeoutsEnd = time.Now()
 		d.retryWindow.recordTimeout()
 	}
 

@@ -16,6 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // simulatedReceiver runs a dispatcher on the fake clock of a synctest bubble.
@@ -255,5 +256,60 @@ func TestHungCamerasDoNotDelayTheRetryAfterOneTimeout(t *testing.T) {
 		time.Sleep(attemptTimeout + time.Second)
 		r.stop()
 		require.Len(t, r.deliveredIDs["healthy"], 1)
+	})
+}
+
+// measureRecoveryDelay returns how long after its outage a camera's message arrives, while the attempts of hungCount
+// other cameras always hang. An attempt in the outage fails after failureDuration, or when the outage ends.
+func measureRecoveryDelay(t *testing.T, hungCount int, outageDuration, failureDuration time.Duration) (delay time.Duration) {
+	clocktest.Run(t, func(t *testing.T) {
+		var recoveryTime time.Time
+		r := startReceiver(t, func(ctx context.Context, camera string) error {
+			if camera != "healthy" {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			if remaining := time.Until(recoveryTime); remaining > 0 {
+				concurrency.Sleep(ctx, min(remaining, failureDuration))
+				return errors.New("HTTP 504")
+			}
+			return nil
+		})
+		defer r.stop()
+		r.raiseAlerts(hungCount, 5*time.Minute)
+		recoveryTime = time.Now().Add(outageDuration)
+		finished := make(chan struct{})
+		r.addMessage(&cluster.Event{Camera: "healthy"}, func() { close(finished) })
+		<-finished
+		delay = time.Since(recoveryTime)
+		require.Zero(t, r.refusedCount)
+	})
+	return delay
+}
+
+// maxBackoff includes the jitter.
+const maxBackoff = maxRetryInterval*3/2 + time.Second
+
+func TestHungCamerasDoNotDelayTheRetryAfterAShortOutage(t *testing.T) {
+	for _, hungCount := range []int{1, 8, maxSuspectCount - 1} {
+		require.Less(t, measureRecoveryDelay(t, hungCount, 2500*time.Millisecond, 1100*time.Millisecond), 2*time.Second)
+		require.Less(t, measureRecoveryDelay(t, hungCount, 22*time.Second, time.Hour), 2*time.Second)
+		require.Less(t, measureRecoveryDelay(t, hungCount, 20*time.Second, 1100*time.Millisecond), maxBackoff)
+	}
+}
+
+func TestRetryDelayIsBoundedByTheOutageOfItsOwnCamera(t *testing.T) {
+	for outage := retryGracePeriod; outage < 5*time.Minute; outage += 13 * time.Second {
+		require.Less(t, measureRecoveryDelay(t, maxSuspectCount-1, outage, time.Hour), 2*(outage-retryGracePeriod)+3*maxBackoff)
+	}
+}
+
+func TestHungCamerasDoNotDelayTheRetryAfterALongOutage(t *testing.T) {
+	var worstDelay time.Duration
+	for outage := time.Minute; outage < 5*time.Minute; outage += 13 * time.Second {
+		worstDelay = max(worstDelay, measureRecoveryDelay(t, maxSuspectCount-1, outage, time.Hour))
+	}
+	knownbug.ExpectFailure(t, "webhook-retry-behind-hung-cameras", func(t knownbug.T) {
+		require.Less(t, worstDelay, attemptTimeout+maxBackoff)
 	})
 }

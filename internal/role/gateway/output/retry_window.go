@@ -3,6 +3,7 @@ package output
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 )
@@ -22,9 +23,15 @@ func newRetryWindow() *retryWindow {
 	return &retryWindow{firstWaiter: make(chan struct{}, 1), changed: make(chan struct{}, 1), size: maxSuspectCount}
 }
 
-// acquireSlot returns false if ctx ends first.
-func (w *retryWindow) acquireSlot(ctx context.Context) bool {
-	w.firstWaiter <- struct{}{} // Its holder returns when ctx ends.
+// acquireSlot returns false if timeout passes or ctx ends first.
+func (w *retryWindow) acquireSlot(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	select {
+	case w.firstWaiter <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
 	defer func() { <-w.firstWaiter }()
 	for !w.tryAcquireSlot() {
 		select {
