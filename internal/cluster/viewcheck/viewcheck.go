@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -33,6 +34,8 @@ type summary struct {
 	RecordNodes []string `cbor:"RecordNodes"`
 	// Gateways are those that are up, except the caller. Users can change nothing without one.
 	Gateways []string `cbor:"Gateways"`
+	// StoppedGateways has the DownSince of the others, which are down or removed.
+	StoppedGateways map[string]clock.Time `cbor:"StoppedGateways,omitempty"`
 	// Digest is the result of a gateway's DigestFunction. A record node has none.
 	Digest string `cbor:"Digest,omitempty"`
 }
@@ -55,12 +58,15 @@ func Serve(server *rpc.Server, control *controlclient.Client, computeDigest Dige
 		if err != nil {
 			return summary{}, nil //nolint:nilerr // The zero summary reports it.
 		}
-		current := summary{Revision: control.GetRevision()}
+		current := summary{Revision: control.GetRevision(), StoppedGateways: map[string]clock.Time{}}
 		for _, node := range nodes {
-			if node.Role == cluster.RoleRecord {
+			switch {
+			case node.Role == cluster.RoleRecord:
 				current.RecordNodes = append(current.RecordNodes, node.Name)
-			} else if node.Role == cluster.RoleGateway && node.State != cluster.NodeRemoved && node.DownSince == 0 &&
-				node.Name != rpc.GetPeer(ctx).Name {
+			case node.Role != cluster.RoleGateway, node.Name == rpc.GetPeer(ctx).Name:
+			case isStopped(node):
+				current.StoppedGateways[node.Name] = node.DownSince
+			default:
 				current.Gateways = append(current.Gateways, node.Name)
 			}
 		}
@@ -69,6 +75,10 @@ func Serve(server *rpc.Server, control *controlclient.Client, computeDigest Dige
 		}
 		return current, nil
 	})
+}
+
+func isStopped(node cluster.Node) bool {
+	return node.State == cluster.NodeRemoved || node.DownSince != 0
 }
 
 // Checker compares a gateway's view with what its peers report. It is safe for concurrent use.
@@ -101,7 +111,7 @@ func (c *Checker) Run(ctx context.Context) {
 		}
 		if reported.Digest != "" && reported.Digest == c.computeDigest(c.control) {
 			c.revision.Store(0)
-		} else if reported.Digest != "" || len(reported.Gateways) > 0 {
+		} else if reported.Digest != "" || c.hasOtherGatewayRun(reported) {
 			c.revision.Store(reported.Revision)
 		}
 		for _, name := range reported.RecordNodes {
@@ -111,6 +121,16 @@ func (c *Checker) Run(ctx context.Context) {
 		}
 		reported = c.pollPeers(ctx)
 	}
+}
+
+// hasOtherGatewayRun reports whether another gateway was up at any time between the view's revision and reported's.
+func (c *Checker) hasOtherGatewayRun(reported summary) bool {
+	for name, downSince := range reported.StoppedGateways {
+		if node, found := c.control.GetNode(name); !found || !isStopped(node) || node.DownSince != downSince {
+			return true
+		}
+	}
+	return len(reported.Gateways) > 0
 }
 
 // pollPeers returns a gateway's answer, or else a record node's, or the zero value.

@@ -6,10 +6,13 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
@@ -76,10 +79,7 @@ func computeViewDigest(control *controlclient.Client) string {
 	digest := sha256.New()
 	_, _ = fmt.Fprintln(digest, control.GetSettings().Retention)
 	for _, camera := range control.ListCameras() {
-		holdIDs := convertSlice(camera.Holds, func(hold cluster.Hold) string { return hold.ID })
-		slices.Sort(holdIDs)
-		// These hold only strings and finite numbers.
-		_ = json.NewEncoder(digest).Encode([]any{camera.ID, camera.Spec, camera.RemovedAt, holdIDs, len(camera.Losses)})
+		writeCameraSettings(digest, camera)
 	}
 	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds, []string{controlclient.SiteTimeZoneKind}) {
 		for _, document := range control.ListDocuments(kind) {
@@ -87,4 +87,19 @@ func computeViewDigest(control *controlclient.Client) string {
 		}
 	}
 	return hex.EncodeToString(digest.Sum(nil))
+}
+
+// writeCameraSettings writes every field of camera except those that recording changes, so a new field is covered.
+func writeCameraSettings(writer io.Writer, camera cluster.Camera) {
+	_ = json.NewEncoder(writer).Encode(camera.Spec) // It holds pointers, and only strings and finite numbers.
+	camera.Spec, camera.Revision = cluster.CameraSpec{}, 0
+	camera.Owner, camera.Standby, camera.Candidate, camera.LastMove = "", "", "", cluster.Move{}
+	camera.Epochs, camera.LastEpoch, camera.PagedBefore = nil, 0, 0
+	camera.ExpiredBefore, camera.PrunedIntervals, camera.Revived = 0, nil, cluster.RevivedVideo{}
+	camera.Holds = convertSlice(camera.Holds, func(hold cluster.Hold) cluster.Hold {
+		hold.Stored = clock.Interval{}
+		return hold
+	})
+	slices.SortFunc(camera.Holds, func(a, b cluster.Hold) int { return strings.Compare(a.ID, b.ID) })
+	_, _ = fmt.Fprintln(writer, camera) // Unlike JSON, this does not distinguish nil from empty.
 }

@@ -4,11 +4,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -132,6 +135,75 @@ func TestCutOffGatewayListsNoOutdatedCameras(t *testing.T) {
 			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras").status)
 			require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras/old").status)
 			require.Equal(t, http.StatusServiceUnavailable, isolated.send(token, http.MethodGet, "/status", "").status)
+		})
+	}
+}
+
+func TestCutOffGatewayListsNoZoneAsArmedAfterItsDisarm(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	isolated := f.startGateway(t, "gateway-1")
+	isolated.blockTraffic("control-0")
+	defer isolated.blockTraffic()
+	require.Less(t, f.send(getAdminToken(), http.MethodPut, "/cameras/a/zones/0/disarm", `{"duration_seconds":3600}`).status,
+		http.StatusMultipleChoices)
+	require.Equal(t, http.StatusServiceUnavailable, isolated.get("/cameras").status)
+}
+
+func TestViewDigestCoversListedCameraFields(t *testing.T) {
+	t.Parallel()
+	format := func(change func(*cluster.Camera)) string {
+		camera := cluster.Camera{Holds: []cluster.Hold{{ID: "a"}}, Losses: []cluster.Loss{{}}}
+		change(&camera)
+		var text strings.Builder
+		writeCameraSettings(&text, camera)
+		return text.String()
+	}
+	unchanged := format(func(*cluster.Camera) {})
+	for name, change := range map[string]func(*cluster.Camera){
+		"name":            func(c *cluster.Camera) { c.Spec.Name = "b" },
+		"disarm":          func(c *cluster.Camera) { c.DisarmedUntil = map[int]clock.Time{0: 1} },
+		"pending hold":    func(c *cluster.Camera) { c.Holds[0].IsPending = true },
+		"acknowledgement": func(c *cluster.Camera) { c.Losses[0].AcknowledgedAt = 1 },
+		"longer loss":     func(c *cluster.Camera) { c.Losses[0].Interval.End = 1 },
+	} {
+		require.NotEqual(t, unchanged, format(change), name)
+	}
+	require.Equal(t, unchanged, format(func(c *cluster.Camera) {
+		c.Owner, c.Revision, c.Holds[0].Stored.End, c.DisarmedUntil = "b", 1, 1, map[int]clock.Time{}
+	}))
+}
+
+func TestCutOffGatewayListsOnlyIfItHasSeenTheOtherGatewayStop(t *testing.T) {
+	t.Parallel()
+	for _, hasSeenStop := range []bool{true, false} {
+		t.Run(strconv.FormatBool(hasSeenStop), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			isolated := f.startGateway(t, "gateway-1")
+			defer isolated.blockTraffic()
+			_, observer := f.control.Connect(t, "capture-9", cluster.RoleCapture, controlclient.Options{})
+			require.NoError(t, f.control.Admin.Decommission(t.Context(), "admin")) // It is a gateway too.
+			require.NoError(t, isolated.server.syncView())
+			expected := http.StatusOK
+			if !hasSeenStop {
+				expected = http.StatusServiceUnavailable
+				isolated.blockTraffic("control-0")
+			}
+			f.putCamera("new", "")
+			f.blockTraffic("control-0", "gateway-1")
+			defer f.blockTraffic()
+			waitUntil(t, "gateway-0 is down", func() bool {
+				nodes, _ := observer.FetchNodes(t.Context())
+				return slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == "gateway-0" && node.DownSince != 0 })
+			})
+			if hasSeenStop {
+				require.NoError(t, isolated.server.syncView())
+				isolated.blockTraffic("control-0")
+				f.control.Connect(t, "detect-9", cluster.RoleDetect, controlclient.Options{}) // It increases the revision.
+			}
+			require.Equal(t, expected, isolated.get("/cameras").status)
 		})
 	}
 }
