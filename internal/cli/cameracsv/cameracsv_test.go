@@ -172,10 +172,12 @@ func TestExportChangesNoStoredCamera(t *testing.T) {
 }
 
 func TestEveryImportableRowIsAnErrorAboveTheHeader(t *testing.T) {
-	for _, name := range []string{"Gate", "#1 Gate", "# 1 Gate", "#", `5" dome`, `"Gate" north`, `"a,b"`, "\"a\nb\"", "a;b|c"} {
+	for _, name := range []string{"Gate", "#1 Gate", "# 1 Gate", "#", `5" dome`, `"Gate" north`, `"a,b"`, "\"a\nb\"", "a;b|c",
+		"\"a\n# 2\"", "\"a\n# \"\"2\"\"\n# 3\""} {
 		for header, rows := range map[string][]string{
 			"name,id,main_url": {name + ",new,rtsp://a", name + ";new;\u00a0RTSP://a"},
 			"name,id,priority": {name + ",stored,high", name + `, "stored" ,high`, name + "\tstored\thigh"},
+			"id,name,main_url": {"new," + name + ",rtsp://a", "new;" + name + ";rtsp://a"},
 			"id,name,priority": {"stored," + name + ",high", "stored;" + name + ";high"},
 		} {
 			for _, cameraRow := range rows {

@@ -58,11 +58,15 @@ func (r row) isComment(isAboveHeader bool) bool {
 }
 
 // mayBeCamera reports whether the row has what every importable row has: a stream URL, or a stored camera's ID in
-// column idIndex. It reads r.text with every delimiter, so no parse error or # hides either.
-func (r row) mayBeCamera(idIndex int, storedByID map[string]api.Camera) bool {
+// column idIndex. It reads r.text with every delimiter, so no parse error or # hides either. followsQuote
+// means that an earlier row has a quotation mark.
+func (r row) mayBeCamera(idIndex int, storedByID map[string]api.Camera, followsQuote bool) bool {
 	hasQuotes := strings.Contains(r.text, `"`) // They make a cell's index ambiguous.
 	for line := range strings.Lines(r.text) {
-		if idIndex == 0 && strings.HasPrefix(strings.TrimLeft(line, ` "`), "# ") { // No ID starts with #.
+		lineHasQuote := strings.Contains(line, `"`)
+		mayEndQuotedCell := followsQuote && lineHasQuote
+		followsQuote = followsQuote || lineHasQuote
+		if idIndex == 0 && !mayEndQuotedCell && strings.HasPrefix(strings.TrimLeft(line, ` "`), "# ") { // No ID starts with #.
 			continue
 		}
 		for _, delimiter := range delimiters {

@@ -43,12 +43,14 @@ func (t *Table) BuildEntries(existing []api.Camera) (entries []Entry, cellErrors
 		existingByID[camera.ID] = camera
 	}
 	idIndex, firstRows := t.header.findIndex(idColumn), map[string]int{}
+	followsQuote := false
 	for _, data := range t.titleRows {
-		if data.mayBeCamera(idIndex, existingByID) {
+		if data.mayBeCamera(idIndex, existingByID, followsQuote) {
 			cellErrors = append(cellErrors, &CellError{Row: data.number, Message: fmt.Sprintf(
 				"it is a camera above the header in row %d: move the header up, or delete the row",
 				t.header.number)})
 		}
+		followsQuote = followsQuote || strings.Contains(data.text, `"`)
 	}
 	for _, data := range t.rows {
 		camera := newFields(existingByID[data.getCell(idIndex)])
