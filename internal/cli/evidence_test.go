@@ -52,6 +52,7 @@ func TestExportListsItsGapAndVerifiesOffline(t *testing.T) {
 	require.Regexp(t, hold.ID+".*case 7", admin.Run("hold", "list"))
 	admin.Run("hold", "release", hold.ID)
 	require.Empty(t, clitest.RunJSON[[]api.Hold](admin, "hold", "list"))
+	require.Len(t, clitest.RunJSON[[]api.Hold](admin, "hold", camera+", "+camera+",", "--start", "1m"), 1)
 
 	response, err := started.API.Open(t.Context(), "/cameras/"+camera+"/evidence.zip", nil)
 	require.NoError(t, err)

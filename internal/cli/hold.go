@@ -25,7 +25,8 @@ type holdAddCommand struct {
 func (c *holdAddCommand) Run(ctx context.Context, s *Session) error {
 	request := api.HoldRequest{Start: c.Start.value, End: c.getEnd(), Reason: c.Reason}
 	if strings.Contains(c.Camera, ",") {
-		return holdCase(ctx, s, api.CaseHoldRequest{Cameras: strings.Split(c.Camera, ","), HoldRequest: request})
+		cameraIDs := strings.Fields(strings.ReplaceAll(c.Camera, ",", " "))
+		return holdCase(ctx, s, api.CaseHoldRequest{Cameras: cameraIDs, HoldRequest: request})
 	}
 	hold, err := s.CreateHold(ctx, c.Camera, request)
 	if err != nil {
