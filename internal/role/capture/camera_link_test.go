@@ -135,6 +135,32 @@ func TestRefusedStandbyDoesNotBlameTheCameraForItsTakeover(t *testing.T) {
 	}
 }
 
+// The camera closes the owner's session, and accepts the standby before the owner has reconnected.
+func TestStandbyThatWinsTheOnlySessionKeepsTheOwnersCause(t *testing.T) {
+	for _, nextStandby := range []string{"capture-0", ""} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{kind: singleSessionCamera, gopLength: 25})
+			c.assignCamera("capture-0", "")
+			time.Sleep(2 * time.Second)
+			c.assignCamera("capture-0", "capture-1")
+			time.Sleep(6200 * time.Millisecond)
+			nodes[0].mustReconnect.Store(true)
+			time.Sleep(2500 * time.Millisecond)
+			firstKeyframe := nodes[1].getPipeline(testCameraID).streamingSince.load()
+			require.NotZero(t, firstKeyframe)
+			c.moveCamera("capture-1", nextStandby, cluster.Move{Reason: cluster.MoveReceiveLate, FirstKeyframe: firstKeyframe})
+			time.Sleep(10 * time.Second)
+			require.False(t, c.hasGapEvent(cluster.CauseCaptureFailover, 8*time.Second))
+			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			require.True(t, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+				return event.Gap.IsConfirmed && event.Gap.Cause == cluster.CauseCameraUnreachable
+			}))
+		})
+	}
+}
+
 func TestStandbyContinuesAnOwnerThatDidNotMarkItsRefreshCycles(t *testing.T) {
 	for _, reason := range []cluster.MoveReason{cluster.MoveDrain, cluster.MoveOwnerDead} {
 		clocktest.Run(t, func(t *testing.T) {

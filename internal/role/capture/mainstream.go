@@ -3,7 +3,9 @@ package capture
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -71,6 +73,7 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminent bool) {
 	now, move := m.env.Clock.Now(), m.camera.Load().LastMove
 	isRefused := m.streamingSince.load() == 0 && rtsp.IsRefusal(err)
+	m.hasReachedCamera.Store(!errors.Is(err, syscall.ECONNREFUSED))
 	if wasRefused := m.isRefused.Swap(isRefused); isRefused && (!wasRefused || m.mayOtherNodeHaveSession(err)) {
 		m.refusedSince = now
 	}
@@ -92,6 +95,9 @@ func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminen
 	}
 	return false
 }
+
+// isRefusedByCamera excludes a refused connection, which this node's own network can cause.
+func (p *pipeline) isRefusedByCamera() bool { return p.isRefused.Load() && p.hasReachedCamera.Load() }
 
 // mayOtherNodeHaveSession reports whether a refusal is better explained by another node's session than by a fault
 // of the camera.
@@ -287,7 +293,7 @@ func (p *pipeline) hasLostTrial() bool {
 		move.FirstKeyframe.Sub(p.lateSince.load()) <= gopDuration+silenceThreshold
 	return hasMoved && !move.Reason.IsPlanned() && !isPromotion && move.FirstKeyframe != 0 && !p.isAssigned() &&
 		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load() || wasCutOff) &&
-		!p.wasCameraLinkSlow(move)
+		!p.wasCameraLinkSlow(move) && !(move.Reason == cluster.MoveReceiveLate && p.isRefusedByCamera())
 }
 
 // wasCameraLinkSlow reports whether move left a session that was slow but not cut off, on a node that control found no

@@ -58,6 +58,7 @@ type pipeline struct {
 	substreamError    atomic.Pointer[error]
 	substreamYield    substreamYield
 	isRefused         atomic.Bool  // see cluster.SessionReport
+	hasReachedCamera  atomic.Bool  // the last refusal came over an established connection
 	lastArrival       atomicTime   // of a main-stream frame
 	frameInterval     atomic.Int64 // its usual distance from the next, in nanoseconds
 	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.
@@ -91,6 +92,8 @@ type pipeline struct {
 	writerSilentAt atomicTime
 	// writerSilenceCause is that writer's cause for it.
 	writerSilenceCause atomic.Pointer[cluster.GapCause]
+	// writerRefusalCause is the cause of a writer's gap while the camera refuses that writer, or nil.
+	writerRefusalCause atomic.Pointer[cluster.GapCause]
 }
 
 // startPipeline sends the pipeline to finished once it has stopped. held then has the video that was not

@@ -87,6 +87,7 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 		if follower := followers[status.Camera]; follower != nil {
 			follower.followWriter(name, newWriterProgress(status))
 			follower.observeOwnerSubstream(name, status)
+			follower.observeWriterRefusal(status)
 			// A node that has just started and waits for its first keyframe has observed no silence.
 			hasObserved := status.ReceivedUntil != 0 || status.Cause != ""
 			if now := m.env.Clock.Now(); hasObserved && now.Sub(status.ReceivedUntil) > silenceThreshold {
@@ -136,6 +137,17 @@ func (p *pipeline) followWriter(name string, progress writerProgress) {
 		p.passedUntil.store(max(p.passedUntil.load(), progress.recorded.End))
 		p.backlog.trimRing(progress.recorded)
 		p.importer.start(p.backlog)
+	}
+}
+
+// observeWriterRefusal updates writerRefusalCause. A writer blames the camera for a long refusal, which does not replace
+// the cause with which its gap began.
+func (p *pipeline) observeWriterRefusal(status cluster.CameraStatus) {
+	switch {
+	case !status.IsRefusedByCamera || status.Cause == "":
+		p.writerRefusalCause.Store(nil)
+	case p.writerRefusalCause.Load() == nil || !isConnectivityCause(status.Cause):
+		p.writerRefusalCause.Store(new(status.Cause))
 	}
 }
 

@@ -182,7 +182,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()
 	status.IsProvisional = status.AcknowledgedUntil != 0 && status.AcknowledgedUntil == p.provisionalEnd.load()
-	status.UnheldIntervals = p.listUnheldIntervals()
+	status.UnheldIntervals, status.IsRefusedByCamera = p.listUnheldIntervals(), p.isRefusedByCamera()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
 	if writer := p.writer.Load(); writer != nil && wait > 0 {
 		status.WaitsForUplink = writer.GetStatus().WaitsForUplink
