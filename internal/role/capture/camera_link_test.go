@@ -161,6 +161,34 @@ func TestStandbyThatWinsTheOnlySessionKeepsTheOwnersCause(t *testing.T) {
 	}
 }
 
+// The standby has an earlier failure to connect, and the drain's new owner is refused until after it has lost the camera.
+func TestDrainIsNoFaultIfTheStandbyWinsTheOnlySession(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{kind: singleSessionCamera, gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(2 * time.Second)
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(6200 * time.Millisecond)
+		nodes[1].getPipeline(testCameraID).gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, 0, c.clock.Now())
+		nodes[2].client.isPartitioned.Store(true) // It learns of the move after the standby has connected.
+		c.moveCamera("capture-2", "capture-1", cluster.Move{Reason: cluster.MoveDrain, ClosesFirst: true})
+		time.Sleep(400 * time.Millisecond)
+		nodes[2].client.isPartitioned.Store(false)
+		time.Sleep(2 * time.Second)
+		firstKeyframe := nodes[1].getPipeline(testCameraID).streamingSince.load()
+		require.NotZero(t, firstKeyframe)
+		c.moveCamera("capture-1", "capture-2", cluster.Move{Reason: cluster.MoveReceiveLate, FirstKeyframe: firstKeyframe})
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 1, c.requireValidLog().gapCount)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.NotEmpty(t, c.gapEvents)
+		for _, event := range c.gapEvents {
+			require.Equal(t, cluster.CauseDiscontinuity, event.Gap.Cause, event.ID)
+		}
+	})
+}
+
 func TestStandbyContinuesAnOwnerThatDidNotMarkItsRefreshCycles(t *testing.T) {
 	for _, reason := range []cluster.MoveReason{cluster.MoveDrain, cluster.MoveOwnerDead} {
 		clocktest.Run(t, func(t *testing.T) {

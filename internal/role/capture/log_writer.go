@@ -236,9 +236,9 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: held.frames[from].Latest},
 			w.getTakeoverCause(), w.writerSilentAt.load() > w.logEnd.time)
 		// A predecessor that reached the camera lost it only because this node had the session, and has not failed.
-		if cause := w.writerRefusalCause.Load(); cause != nil && gap.Cause == cluster.CauseCaptureFailover &&
-			w.camera.Load().LastMove.Reason == cluster.MoveReceiveLate {
-			gap.Cause, gap.IsConfirmed = *cause, isConnectivityCause(*cause)
+		if cause := w.writerRefusalCause.Load(); cause != nil && w.camera.Load().LastMove.Reason == cluster.MoveReceiveLate &&
+			(gap.Cause == cluster.CauseCaptureFailover || isConnectivityCause(gap.Cause) && !isConnectivityCause(*cause)) {
+			gap = cluster.Gap{Cause: *cause, IsConfirmed: isConnectivityCause(*cause)}
 		}
 		gap.End = part.Start
 		for _, event := range splitAtRemovals(w.camera.Load(), w.logEnd.time, gap) {

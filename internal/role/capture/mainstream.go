@@ -102,7 +102,7 @@ func (p *pipeline) isRefusedByCamera() bool { return p.isRefused.Load() && p.has
 // mayOtherNodeHaveSession reports whether a refusal is better explained by another node's session than by a fault
 // of the camera.
 func (m *mainStream) mayOtherNodeHaveSession(refusal error) bool {
-	if _, isActiveElsewhere := m.findActiveNode(); isActiveElsewhere {
+	if _, isActiveElsewhere := m.findActiveNode(); isActiveElsewhere || !m.isOwner() {
 		return true
 	}
 	return m.camera.Load().Candidate != "" && rtsp.IsSessionLimit(refusal)
