@@ -293,7 +293,7 @@ func (p *pipeline) hasLostTrial() bool {
 		move.FirstKeyframe.Sub(p.lateSince.load()) <= gopDuration+silenceThreshold
 	return hasMoved && !move.Reason.IsPlanned() && !isPromotion && move.FirstKeyframe != 0 && !p.isAssigned() &&
 		(p.lateUntil.load().Sub(move.Time) > redialInterval || p.isStorageLate.Load() || wasCutOff) &&
-		!p.wasCameraLinkSlow(move) && !(move.Reason == cluster.MoveReceiveLate && p.isRefusedByCamera())
+		!p.wasCameraLinkSlow(move) && (move.Reason != cluster.MoveReceiveLate || !p.isRefusedByCamera())
 }
 
 // wasCameraLinkSlow reports whether move left a session that was slow but not cut off, on a node that control found no
