@@ -59,3 +59,6 @@ closed H.265 GOPs, has the same headers and timestamps as their discard, and now
 **B-frames and intra refresh.** The history tester, a model, found silent holes of 32 frames with B-frames, and of 16 and 48 across a recovery point. The check was off for reordered
 timestamps, and assumed that every keyframe resets the counter. Only an IDR picture now does. With B-frames, the picture order count gives each timestamp's expected advance, and the rest is
 judged as without them, at the same cost: `TestLongDiscardIsAGapWithBFramesOrIntraRefresh`.
+
+**One frame short of whole H.265 GOPs,** found by the reviewing model. After such a discard a picture repeats its predecessor's order count, and every reference that it names matched a picture
+of the earlier GOP, so the hole was silent. A repeated order count now counts as a missing reference. `TestDiscardOfAnyLengthIsAGap` covers H.265 with 1 to 4 references.

@@ -179,6 +179,8 @@ func (t *ReferenceTracker) observeH265(header *headerReader) (isMissing bool) {
 		isRequired := entry.isUsed && !isRandomAccess || slice.unitType == h265.NALUType_CRA_NUT
 		return isRequired && !slices.Contains(t.kept, getOrderCount(entry))
 	})
+	// An order count repeats only after an IDR picture, so the references that match are those of an earlier GOP.
+	isMissing = isMissing || !isRandomAccess && slices.Contains(t.kept, t.counter)
 	t.kept = append(t.kept[:0], t.counter)
 	for _, entry := range t.references {
 		t.kept = append(t.kept, getOrderCount(entry))

@@ -51,10 +51,12 @@ func isDiscardListed(frames []media.Frame, index, discardedCount int) bool {
 }
 
 func TestDiscardOfAnyLengthIsAGap(t *testing.T) {
-	frames := encodeFrames(t, mediatest.H264)
-	for _, index := range []int{30, 55, 60, 74} {
-		for discardedCount := 1; discardedCount < 2*encodedGOPLength; discardedCount++ {
-			require.True(t, isDiscardListed(frames, index, discardedCount), "%d frames at %d", discardedCount, index)
+	for _, encoder := range []string{mediatest.H264, mediatest.H265, mediatest.H265 + ":ref=1", mediatest.H265 + ":ref=4"} {
+		frames := encodeFrames(t, encoder)
+		for _, index := range []int{30, 55, 60, 74} {
+			for discardedCount := 1; discardedCount < 2*encodedGOPLength; discardedCount++ {
+				require.True(t, isDiscardListed(frames, index, discardedCount), "%s: %d frames at %d", encoder, discardedCount, index)
+			}
 		}
 	}
 }
