@@ -66,8 +66,12 @@ func (f Frame) isKeyframe() bool { return f.KeyframeHash != 0 }
 
 func (f Frame) getTimeError() time.Duration { return f.Latest.Sub(f.Earliest) }
 
+// mayCoincide also compares the presentation times, because a session's first decode times are estimates.
 func (f Frame) mayCoincide(other Frame) bool {
-	return f.Earliest <= other.Latest && other.Earliest <= f.Latest
+	overlapsAt := func(shift time.Duration) bool {
+		return f.Earliest.Add(shift) <= other.Latest && other.Earliest <= f.Latest.Add(shift)
+	}
+	return overlapsAt(0) || overlapsAt(f.PresentationOffset-other.PresentationOffset)
 }
 
 // getCombinedWidth returns the largest possible distance between the capture times of f and other.

@@ -245,3 +245,20 @@ func TestParameterSetsDoNotChangeAKeyframesHash(t *testing.T) {
 	require.NotEqual(t, getHash("\x65picture"), getHash("\x65pictura"))
 	require.NotZero(t, getHash())
 }
+
+// A session that begins at an open GOP's keyframe does not know of its leading pictures, and so decodes it later.
+func TestKeyframeWithAnotherDecodeTimeIsNotStoredTwice(t *testing.T) {
+	describeFrames := func(firstIndex int, offsets ...int) (frames []Frame) {
+		for index, offset := range offsets {
+			latest := getCaptureTime(firstIndex + index)
+			frames = append(frames, Frame{
+				Earliest: latest.Add(-100 * time.Millisecond), Latest: latest, PresentationOffset: time.Duration(offset) * frameInterval,
+			})
+		}
+		return frames
+	}
+	left, held := describeFrames(0, 2, 0, 1, 5, 2), describeFrames(6, 2, 0)
+	left[3].KeyframeHash, held[0].KeyframeHash = 1, 1
+	gap := Gap{Interval: clock.Interval{Start: getCaptureTime(5), End: getCaptureTime(27)}, Left: left}
+	require.True(t, Fit(gap, Run{Frames: held, End: getCaptureTime(8), Limit: len(held)}).IsEmpty())
+}
