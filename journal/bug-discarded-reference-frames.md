@@ -62,3 +62,6 @@ judged as without them, at the same cost: `TestLongDiscardIsAGapWithBFramesOrInt
 
 **One frame short of whole H.265 GOPs,** found by the reviewing model. After such a discard a picture repeats its predecessor's order count, and every reference that it names matched a picture
 of the earlier GOP, so the hole was silent. A repeated order count now counts as a missing reference. `TestDiscardOfAnyLengthIsAGap` covers H.265 with 1 to 4 references.
+
+**A discard that leaves whole seconds of a long first GOP** (266 frames less 16), found by the same model, is taken for a pause: `TestDiscardInALongFirstGOPIsAGap` is expected to fail. Its frames and
+timestamps equal those of a pause in a GOP of 250. Without that rule such a pause would lose up to 10 s of a common GOP length to list a hole in a rare one, so it stays.

@@ -127,6 +127,45 @@ func TestPauseOfWholeGOPsCostsNoFrame(t *testing.T) {
 	frames := encodeFrames(t, mediatest.H264)
 	require.True(t, isIntact(delayFrames(frames, 40, 1)), "the camera has paused before")
 	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { require.True(t, isIntact(frames)) })
+	closedGOPs := encodeFrames(t, mediatest.H265)
+	losses := feedEncodedFrames(delayFrames(closedGOPs, 80, encodedGOPLength), 1).losses
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Equal(t, make([]cluster.GapCause, len(closedGOPs)), losses)
+	})
+}
+
+func TestPauseInTheLastGOPOfASessionCostsNoFrame(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)
+	losses := feedEncodedFrames(delayFrames(frames, 140, encodedGOPLength), 1).losses
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Equal(t, make([]cluster.GapCause, len(frames)), losses)
+	})
+}
+
+func TestPauseDelaysRecordingByLessThanTheLagLimit(t *testing.T) {
+	const maxLagFrameCount = 5 * 25
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=18:size=128x72", mediatest.H264+" -g 250"))
+	deliveredCount := len(sendEncodedFrames(delayFrames(frames, 260, 16), 1).losses)
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Less(t, len(frames)-deliveredCount, maxLagFrameCount)
+	})
+}
+
+// The received frames of the GOP last 10 s, as those of a paused GOP of 250 frames do.
+func TestDiscardInALongFirstGOPIsAGap(t *testing.T) {
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=22:size=128x72", mediatest.H264+" -g 266"))
+	losses := feedEncodedFrames(slices.Concat(frames[:20], frames[36:]), 1).losses
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Contains(t, losses, cluster.CauseCameraStalled)
+	})
+}
+
+func TestDiscardOfInterlacedVideoWithBFramesIsAGap(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264BFrames+" -flags +ildct+ilme")
+	losses := feedEncodedFrames(slices.Concat(frames[:55], frames[55+encodedGOPLength:]), 1).losses
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) {
+		require.Contains(t, losses, cluster.CauseCameraStalled)
+	})
 }
 
 func TestDiscardAfterAPauseIsAGap(t *testing.T) {
