@@ -35,7 +35,7 @@ time. While its heartbeats fail, an unsynchronized capture node now asks its gat
 node no longer reconnects when control returns. Nodes of `050efbe` do not answer. `TestCaptureNodeWithoutALeaderTakesTheClockOfASynchronizedPeer` shows it.
 
 **Still open.** An alert that is raised before the node reaches any synchronized node has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); holding it until control answers would stop alerts in an outage of control. Wall clocks that agree on a future time at a cold start are
-indistinguishable from downtime. The control fixer, a model, tried stepping back once most clocks are corrected, on real processes that had started 10 minutes ahead.
+indistinguishable from downtime. The control developer, a model, tried stepping back once most clocks are corrected, on real processes that had started 10 minutes ahead.
 Revisions and the log's end stay in the future, so new video was still 583 s ahead instead of 599 s. It was also compressed to half its duration, with 32 false gaps. It was not kept.
 
 **Tests.** `clock_step_test.go` in `capture` and `capture/rtsp`, `control/timekeeping_test.go` and `TestControlNodeThatStartsAloneWithAFastClockDoesNotImposeIt`.

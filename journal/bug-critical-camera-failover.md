@@ -8,7 +8,7 @@ now keeps its session and imports its video. Without that, most seeds of `TestOw
 `TestCriticalCameraWhoseOwnerDiesWithTheLeaderKeepsItsLag` models the election as a delay. It passes with the longest single election, and is expected to fail with a second
 (`split-vote-lag`). A standby cannot fence without a new epoch, which needs a leader, and Raft bounds no number of split votes.
 
-The control fixer, a model, tried an election timeout of 0.5 s instead of 1 s. After 36 stops of a leader, elections took 0.38 to 0.87 s instead of 0.78 to 1.77 s, and neither setting
+The control developer, a model, tried an election timeout of 0.5 s instead of 1 s. After 36 stops of a leader, elections took 0.38 to 0.87 s instead of 0.78 to 1.77 s, and neither setting
 had a split vote. But on real processes 2 of 10 pauses of the leader for 0.6 s changed it, against none of 10. Each such election delays every failover and change, so the
 common case would pay for a rare one that loses no frame, and the bound would still not hold. It was not kept.
 

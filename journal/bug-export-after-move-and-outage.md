@@ -1,6 +1,6 @@
 # Exports get 503 after a camera fails at a move (open)
 
-**Found by** the clients fixer, a model: 2 of 16 to 32 cameras that failed within 1 s of a move kept 503 for 15 s or more.
+**Found by** the clients developer, a model: 2 of 16 to 32 cameras that failed within 1 s of a move kept 503 for 15 s or more.
 
 **Cause.** A node holds frames after the end of the log that the writer does not append. An import may use that time only once the writer has been idle for 10 s,
 and the importer's retry delay has grown by then. Until the import has decided, the file can still grow, so the 503 is correct.

@@ -11,3 +11,7 @@ ID: storage 7. The storage tester, a model, found it.
 **Cost.** None: the rate is unchanged.
 
 **Test.** `TestHeldVideoIsScrubbedWhileTheDiskRecordsFasterThanItScrubs`.
+
+**The script.** The finder's script flips the middle byte of the oldest volume. Since a hold keeps a few more segments, that volume can have two, and its middle is then padding, which nothing
+reads: 2 of 4 runs reported the bug, and in the one that was inspected the byte was padding. A copy flips a byte of the first segment's body instead.
+The copy passes twice on today's code and reports the bug on `050efbe`.

@@ -13,7 +13,7 @@
 
 ## Only the database hangs
 
-The control fixer, a model, found by reading that the probes do nothing if the log works and only etcd's database file hangs: the leader keeps its heartbeats and applies nothing.
+The control developer, a model, found by reading that the probes do nothing if the log works and only etcd's database file hangs: the leader keeps its heartbeats and applies nothing.
 A leader that has committed entries and applied none for 3 s now hands over to a voter that has applied more. Without that comparison, a commit that is slow on every
 member would move the leadership at each retry. `TestLeaderWhoseDatabaseAloneHangsHandsOver` holds the database's lock. It costs nothing while entries are applied.
 

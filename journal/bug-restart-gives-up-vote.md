@@ -23,7 +23,7 @@ A second model checked that argument. It holds until the restarted node C has he
 C's disk was rolled back", so continuing could lose a confirmed change. No fix closes the window. It is too strong for the time after C has become a learner: A and B then each have every committed
 entry, so the survivor could continue with C as the witness that the other has not. That needs a forced reconfiguration outside Raft, and would save only C's catch-up time. It was not built.
 
-The control fixer, a model, tried adding the new ID as a voter instead of a learner. With the other follower stopped right after that, the quorum survived in 4 of 4 runs, against 0 of 4.
+The control developer, a model, tried adding the new ID as a voter instead of a learner. With the other follower stopped right after that, the quorum survived in 4 of 4 runs, against 0 of 4.
 Raft allows it, since a new ID has promised nothing. But the node then votes with an empty log, and the project requires that a node catches up before it votes, so it was not kept. Under that
 rule no fix exists within Raft: catching up needs a leader, and the survivor can remain or become one only with that node's vote.
 

@@ -13,7 +13,7 @@ Cost: 503 for lists and playback across any gap during that time. An older gatew
 
 ## Video that did not come back
 
-The control fixer, a model, found two cases by reading, in which a record node that returned late left its acknowledged video unlisted for good.
+The control developer, a model, found two cases by reading, in which a record node that returned late left its acknowledged video unlisted for good.
 
 - The header keeps 32 elections, and a record from before the oldest was not taken as lost. `LostRanges` now keeps those with a loss apart.
   `TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections` shows it.

@@ -20,7 +20,7 @@ restored state would vouch for its own backup. A view's documents get copies ins
 
 ## A camera loses its `Losses` and `ReleasedHolds`
 
-The control fixer, a model, found it by reading.
+The control developer, a model, found it by reading.
 
 **Cause.** A 62b128f node that leads after an upgraded one rewrites a camera's entry without the fields that it does not know.
 
