@@ -11,7 +11,8 @@
 //	gateway  all, and the documents                       all
 //
 // Every view also has the node itself, the control nodes, the gateways and the revocations of node
-// certificates. In a record node's view a camera has only the epochs whose nodeset includes the
+// certificates. A capture node's also has the nodes that are leaving.
+// In a record node's view a camera has only the epochs whose nodeset includes the
 // node, and the fields that the node or a restore needs, such as its holds, removals and sites.
 //
 // Methods that take a context are linearizable calls to the leader. They retry across leader changes
@@ -57,6 +58,8 @@ type Client struct {
 	registration atomic.Pointer[cluster.Node]
 	lastReply    atomic.Pointer[receivedReply]
 	generation   atomic.Pointer[cluster.ControlGeneration]
+	// announcedAddress is from the latest LeaderAnnouncement.
+	announcedAddress atomic.Pointer[string]
 	// duplicateSince is when the leader began to refuse this node because another process has its name.
 	duplicateSince atomic.Pointer[time.Time]
 	abortConnect   context.CancelCauseFunc
@@ -78,6 +81,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})
 	GetControlAddressMethod.Handle(env.Server, rpc.FromControl, c.getControlAddress)
+	AnnounceLeaderMethod.Handle(env.Server, rpc.FromControl, c.noteAnnouncedLeader)
 	getClusterTimeMethod.Handle(env.Server, rpc.FromCapture, c.getClusterTime)
 	c.SetCapacity(options.Capacity)
 	c.loadGeneration()

@@ -67,11 +67,15 @@ func (r *router) preferLeader(address string) {
 	}
 }
 
-// listControlAddresses returns the configured control nodes and those that have joined since.
+// listControlAddresses returns the configured control nodes and those that have joined since. Without a view, only a
+// leader's announcement names one of the latter.
 func (c *Client) listControlAddresses() []string {
 	addresses := slices.Clone(c.env.ControlAddresses)
 	if c.role == cluster.RoleControl {
 		addresses = append(addresses, c.env.Address)
+	}
+	if announced := c.announcedAddress.Load(); announced != nil && c.GetRevision() == 0 {
+		addresses = append(addresses, *announced)
 	}
 	for _, node := range c.ListNodes(cluster.RoleControl) {
 		if node.DownSince == 0 || !c.GetSettings().MayBeTrialRestore {

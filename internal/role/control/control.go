@@ -112,6 +112,10 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 		return nil
 	})
 	group.Go(func() error {
+		runPeriodically(ctx, announcementInterval, func() { s.announceLeader(ctx, replica) })
+		return nil
+	})
+	group.Go(func() error {
 		client, err := controlclient.Connect(ctx, s.env.GetControlEnvironment(), controlclient.Options{
 			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: time.Duration(s.config.Retention)},
 		})

@@ -11,7 +11,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/testutil/controltest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/loopbacktest"
 )
 
@@ -30,8 +29,6 @@ func TestRegisteredNodeWithAnEmptyDataDirectoryFindsTheCurrentControlNodes(t *te
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	client, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{})
-	if err == nil {
-		client.Close()
-	}
-	knownbug.ExpectFailure(t, "replaced-control-addresses", func(t knownbug.T) { require.NoError(t, err) })
+	require.NoError(t, err)
+	client.Close()
 }
