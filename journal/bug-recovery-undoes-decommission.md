@@ -5,5 +5,6 @@ lost with their gateways, and after `recover-quorum` on the first, the detect no
 
 **Cause.** Views return the changes that a survivor lacks, but only a gateway's view had removed nodes.
 
-**Fix.** A capture node's view also has the removed capture, detect and gateway nodes. **Cost:** one entry for each, for 30 days.
-**Test:** `TestCaptureViewReturnsALostDecommission`.
+**Fix.** A capture node's view also has every node that is removed or decommissioning. The first version omitted record and control nodes, and
+decommissions in progress. **Cost:** one entry for each, for 30 days.
+**Tests:** `TestCaptureViewReturnsALostDecommission`, `TestCaptureViewReturnsTheLostDecommissionOfAnyRole`.

@@ -11,6 +11,13 @@ time after the survivor's last revision while its record nodes are up and about 
 
 Cost: 503 for lists and playback across any gap during that time. An older gateway ignores the field, and an older leader does not set it.
 
+## An old import during the merge
+
+The control fixer, a model, noted that a recovery still omitted an import into an older gap while running record nodes merged. Refusing those reads breaks the promise
+that a control fault does not affect playback. So the view has `AreRecordsMerging`, and a read waits for it to end, for at most 5 s; after that every gap is `unavailable`.
+A read also keeps the settings from its start, since the merge could end between reading the camera and reading them. Cost: that delay, for every video read.
+`TestGatewayViewShowsTheMergeThatReturnsAnOldImport` and `TestOldGapIsListedOnlyAfterTheRecordsHaveMerged` show it.
+
 ## Video that did not come back
 
 The control developer, a model, found two cases by reading, in which a record node that returned late left its acknowledged video unlisted for good.

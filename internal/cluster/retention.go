@@ -40,6 +40,9 @@ type Settings struct {
 	// EpochsLostSince is the time from which the state may lack epochs. It is zero except from a restore or quorum
 	// recovery until enough record nodes have returned theirs. Only gateways' views have it.
 	EpochsLostSince clock.Time `cbor:"EpochsLostSince,omitempty"`
+	// AreRecordsMerging means that the state may also lack imports from before EpochsLostSince, and that running record
+	// nodes are about to return them. Only gateways' views have it.
+	AreRecordsMerging bool `cbor:"AreRecordsMerging,omitempty"`
 	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
 	// zero before FormatVersion2.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
@@ -49,13 +50,14 @@ func (r *Reader) queryTails(ctx context.Context, members []string, query *protoc
 func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval clock.Interval) ([]visibleEpoch,
 	Coverage,
 	error) {
+	earlierSettings := r.waitForRecordMerge(ctx)
 	camera, err := r.getCamera(ctx, id, 0)
 	if err != nil {
 		return nil, Coverage{}, err
 	}
 	epochs, coverage := r.resolveEpochs(ctx, camera, interval, false)
 	if coverage.AcknowledgedUntil >= interval.End && !coverage.mayLackSeal {
-		r.addLostEpochs(&coverage, interval)
+		r.addLostEpochs(&coverage, interval, earlierSettings)
 		return epochs, coverage, nil
 	}
 	newest := coverage.newest
@@ -70,15 +72,34 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 		coverage.Missing = protocol.AppendMissing(coverage.Missing, uncertain, interval, cluster.CauseUnavailable)
 		coverage.mayLackSeal = coverage.mayLackSeal || uncertain.Overlaps(interval)
 	}
-	r.addLostEpochs(&coverage, interval)
+	r.addLostEpochs(&coverage, interval, earlierSettings)
 	return epochs, coverage, nil
+}
+
+// waitForRecordMerge returns the settings once they lack AreRecordsMerging, or after requiredAnswerTimeout. A quorum
+// recovery thereby delays reads across a gap, where it would otherwise fail them.
+func (r *Reader) waitForRecordMerge(ctx context.Context) cluster.Settings {
+	const pollInterval = 20 * time.Millisecond
+	for start := time.Now(); ; {
+		settings := r.GetSettings()
+		if !settings.AreRecordsMerging || time.Since(start) >= requiredAnswerTimeout ||
+			!concurrency.Sleep(ctx, pollInterval) {
+			return settings
+		}
+	}
 }
 
 // addLostEpochs reports the unexpired part of interval for which control may lack epochs as unavailable. addListings
 // subtracts the runs that are found. Only a writer that is not fenced shows that no epoch follows its own.
-func (r *Reader) addLostEpochs(coverage *Coverage, interval clock.Interval) {
-	settings := r.GetSettings()
+// earlierSettings are from before the camera was read, since a merge can end during the read.
+func (r *Reader) addLostEpochs(coverage *Coverage, interval clock.Interval, earlierSettings cluster.Settings) {
+	settings := earlierSettings
 	if settings.EpochsLostSince == 0 {
+		settings = r.GetSettings()
+	}
+	if settings.AreRecordsMerging {
+		settings.EpochsLostSince = 1
+	} else if settings.EpochsLostSince == 0 {
 		return
 	}
 	unknown := clock.Interval{

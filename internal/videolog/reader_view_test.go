@@ -168,3 +168,22 @@ func TestGapsAreUnavailableWhileControlMayLackEpochs(t *testing.T) {
 		})
 	})
 }
+
+func TestOldGapIsListedOnlyAfterTheRecordsHaveMerged(t *testing.T) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(0, 1, 4, 5)
+		setMergeDuration := func(duration time.Duration) {
+			end := time.Now().Add(duration)
+			c.reader.GetSettings = func() cluster.Settings {
+				if time.Now().Before(end) {
+					return cluster.Settings{EpochsLostSince: toTime(5), AreRecordsMerging: true}
+				}
+				return cluster.Settings{}
+			}
+		}
+		setMergeDuration(time.Second)
+		c.requireMissing(toInterval(0, 9))
+		setMergeDuration(time.Hour)
+		c.requireMissing(toInterval(0, 9), videolog.MissingRange{Interval: toInterval(2, 4), Cause: cluster.CauseUnavailable})
+	})
+}

@@ -84,13 +84,18 @@ func (c *controller) mayLackEpochs() bool {
 	return c.epochGuard.mergedNodes != nil || c.header.isRestoring()
 }
 
-// getEpochsLostSince returns cluster.Settings.EpochsLostSince. A lost import can fill a gap of any age, which counts
-// after a recovery once its record nodes can be absent for longer than a merge takes.
+// getEpochsLostSince returns cluster.Settings.EpochsLostSince. A lost import can fill a gap of any age, which
+// AreRecordsMerging covers while the record nodes are running.
 func (s *state) getEpochsLostSince() clock.Time {
-	if s.header.isRestoring() || s.header.IsRecoveryUnmerged && s.countAbsentRecordNodes() >= placement.CopyCount {
+	if s.header.isRestoring() || s.header.IsRecoveryUnmerged && !s.areRecordsMerging() {
 		return 1
 	}
 	return getRevisionTime(s.header.RecoveredRevision)
+}
+
+// areRecordsMerging returns cluster.Settings.AreRecordsMerging.
+func (s *state) areRecordsMerging() bool {
+	return s.header.IsRecoveryUnmerged && !s.header.isRestoring() && s.countAbsentRecordNodes() < placement.CopyCount
 }
 
 // finishRecovery stops waiting for the record nodes that are down.

@@ -79,6 +79,34 @@ func TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections(t *te
 	}
 }
 
+func TestGatewayViewShowsTheMergeThatReturnsAnOldImport(t *testing.T) {
+	for name, loseState := range stateLosses {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
+				image := h.clone()
+				lost := h.addImport()
+				records := h.buildRecords()
+				getSettings := func() cluster.Settings {
+					return newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{}).
+						buildUpdate(&h.state, h.getLayout().Topology, nil).Settings
+				}
+				loseState(h, image)
+				for name, record := range records {
+					if !slices.Contains(lost.Nodeset, name) {
+						h.mergeRecord(name, record)
+					}
+				}
+				settings := getSettings()
+				require.True(t, settings.AreRecordsMerging || settings.EpochsLostSince == 1)
+
+				h.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
+				require.False(t, h.mayLackEpochs())
+				require.False(t, getSettings().AreRecordsMerging)
+			})
+		})
+	}
+}
+
 func TestRecoveryWaitsForTheRecordNodesThatOnlyTheLostStateKnew(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
 		image, added := h.clone(), []string{"record-3", "record-4"}

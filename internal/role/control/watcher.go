@@ -73,6 +73,7 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 	update.Settings.MinGeneration = int64(current.header.getMinGeneration())
 	if w.role == cluster.RoleGateway {
 		update.Settings.EpochsLostSince = current.getEpochsLostSince()
+		update.Settings.AreRecordsMerging = current.areRecordsMerging()
 	}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
@@ -201,9 +202,9 @@ func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, top
 		}
 	}
 	if w.role == cluster.RoleCapture {
-		// Its view returns these removals to an outdated state, since the gateways can be lost with the control machines.
+		// Its view returns these decommissions to an outdated state, since the gateways can be lost with the control machines.
 		for name, node := range current.nodes {
-			if node.State == cluster.NodeRemoved && node.Role != cluster.RoleRecord && node.Role != cluster.RoleControl {
+			if node.IsLeaving() {
 				needed[name] = node
 			}
 		}

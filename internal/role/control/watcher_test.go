@@ -34,3 +34,28 @@ func TestCaptureViewReturnsALostDecommission(t *testing.T) {
 		})
 	}
 }
+
+func TestCaptureViewReturnsTheLostDecommissionOfAnyRole(t *testing.T) {
+	for _, role := range []cluster.Role{cluster.RoleRecord, cluster.RoleControl, cluster.RoleCapture} {
+		for _, expected := range []cluster.NodeState{cluster.NodeDecommissioning, cluster.NodeRemoved} {
+			t.Run(string(role)+"/"+string(expected), func(t *testing.T) {
+				runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+					h.startNode("leaving", role)
+					h.advanceTime(time.Second)
+					image, node := h.clone(), h.nodes["leaving"]
+					node.State, node.StateRevision = expected, h.markChanged(headerKey)
+					h.storeNode(node)
+					view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
+						buildUpdate(&h.state, h.getLayout().Topology, nil)
+
+					h.electSoleLeader(image, Config{})
+					h.advanceTime(time.Second)
+					require.Nil(t, h.recoverObjects(&controlclient.RecoverRequest{
+						LostAfter: h.header.Skipped[len(h.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
+					}, false))
+					require.Equal(t, expected, h.nodes["leaving"].State)
+				})
+			})
+		}
+	}
+}
