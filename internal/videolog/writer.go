@@ -15,6 +15,9 @@ import (
 type TakeoverOptions struct {
 	// OnAcknowledge is called in order for each acknowledged segment. It must not block.
 	OnAcknowledge func(header segment.Header, machines []string)
+	// IsInputOffline, if set, reports that the caller has nothing to append and receives no video, so that imports may
+	// pass the end of the log at once. It must not block.
+	IsInputOffline func() bool
 }
 
 // Writer appends to one camera's log. It is safe for concurrent use.
@@ -29,7 +32,7 @@ type Writer struct {
 // TakeOver opens an epoch, and fences and seals the earlier ones. It retries until ctx ends, unless
 // control refuses because this node is not the camera's owner.
 func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOptions) (*Writer, error) {
-	var coreOptions protocol.WriterOptions
+	coreOptions := protocol.WriterOptions{IsInputOffline: options.IsInputOffline}
 	if options.OnAcknowledge != nil {
 		coreOptions.OnAcknowledge = func(header segment.Header, machines []string) {
 			s.callbacks = append(s.callbacks, func() { options.OnAcknowledge(header, machines) })

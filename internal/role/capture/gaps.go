@@ -28,6 +28,9 @@ type gapTracker struct {
 	mutex  sync.Mutex
 	state  gapState
 	closed []gapState // the latest ones, oldest first
+	// importedEnd and importPublisher are the last arguments of publishFollowingGaps, for a gap that was still open.
+	importedEnd     clock.Time
+	importPublisher eventPublisher
 }
 
 // setCause notes why frames are missing. videoEnd is the end of the recorded video, or zero. A cause
@@ -64,6 +67,7 @@ func (g *gapTracker) closeGap(end clock.Time) {
 		g.state.End = max(end, g.state.since)
 		g.state.isPublished = g.publishState(g.state.End)
 		g.closed = append(g.closed[max(len(g.closed)+1-maxClosedGapCount, 0):], g.state)
+		g.publishGapsAfterImport()
 	}
 	g.state = gapState{since: end}
 }
@@ -96,9 +100,14 @@ func (g *gapTracker) attributeRefusal(takeoverCause cluster.GapCause) {
 func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher eventPublisher) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.importedEnd, g.importPublisher = importedEnd, publisher
+	g.publishGapsAfterImport()
+}
+
+func (g *gapTracker) publishGapsAfterImport() {
 	for index, gap := range g.closed {
-		if !gap.isPublished && gap.since.Sub(importedEnd).Abs() < overdueMargin {
-			publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
+		if g.importPublisher != nil && !gap.isPublished && gap.since.Sub(g.importedEnd).Abs() < overdueMargin {
+			g.importPublisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
 			g.closed[index].isPublished = true
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // The camera stops as it moves, so only its former owner has the last frames. Exports get 503 while those are unstored.
@@ -24,9 +23,23 @@ func TestLastFramesOfACameraThatFailsAtAMoveAreStoredPromptly(t *testing.T) {
 		time.Sleep(time.Second)
 		former.setPartitioned(false)
 		time.Sleep(6 * time.Second)
-		unstored := former.listUnstoredIntervals()
-		time.Sleep(30 * time.Second)
 		require.Empty(t, former.listUnstoredIntervals())
-		knownbug.ExpectFailure(t, "export-after-move-and-outage", func(t knownbug.T) { require.Empty(t, unstored) })
+	})
+}
+
+// Only the standby has the camera's last frames. An export that omitted them would grow when the camera returns.
+func TestLastFramesThatOnlyTheStandbyHasAreReportedAndStored(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, cameraModel{kind: ordinaryCamera, gopLength: 25})
+		owner, standby := c.startCapture("capture-0"), c.startCapture("capture-1")
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(15 * time.Second)
+		owner.isStalled.Store(true)
+		time.Sleep(8 * time.Second)
+		require.NotEmpty(t, standby.listUnstoredIntervals())
+		standby.isStalled.Store(true)
+		time.Sleep(15 * time.Second)
+		require.Empty(t, standby.listUnstoredIntervals())
+		require.NotZero(t, standby.getPipeline(testCameraID).counters.importedSegments.Load())
 	})
 }

@@ -54,6 +54,7 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, predec
 	go p.publishRecoveredSegments(context.WithoutCancel(ctx), w.logEnd.time)
 	for {
 		next, isReady := w.findNextSegment()
+		p.isBacklogWritten.Store(next == nil)
 		if isReady {
 			if w.writeSegment(ctx, next) != nil {
 				return
@@ -76,11 +77,19 @@ func (p *pipeline) writeLog(ctx context.Context, writer *videolog.Writer, predec
 	}
 }
 
+// isInputOffline reports whether the writer has appended all of this node's video, and no frame has arrived for
+// stallThreshold. A new session gets that long for its first frame. It takes no lock, since the sender holds its own.
+func (p *pipeline) isInputOffline() bool {
+	return p.isBacklogWritten.Load() && p.streamingSince.load() == 0 &&
+		p.env.Clock.Now().Sub(max(p.lastArrival.load(), p.startedAt)) >= stallThreshold
+}
+
 // close offers what the node still holds, which may fill the gap before the successor's first frame.
 func (w *logWriter) close() {
 	w.backlog.returnUnacknowledged(w.writer.Close())
 	w.contiguousSince.store(clock.MaxTime)
 	w.pipeline.writer.Store(nil)
+	w.isBacklogWritten.Store(false)
 	w.offerUntil(math.MaxUint64)
 }
 

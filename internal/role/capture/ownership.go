@@ -54,7 +54,9 @@ func (p *pipeline) runWriter(ctx, writeContext context.Context, inputEnded <-cha
 	predecessor, _ := p.control.GetNode(name) // The seal can remove it from the view.
 	ownerlessStart := p.findOwnerlessStart()
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
-	writer, err := p.sender.TakeOver(ctx, p.id, videolog.TakeoverOptions{OnAcknowledge: p.handleAcknowledgement})
+	writer, err := p.sender.TakeOver(ctx, p.id, videolog.TakeoverOptions{
+		OnAcknowledge: p.handleAcknowledgement, IsInputOffline: p.isInputOffline,
+	})
 	if err == nil {
 		p.publishOwnerlessGap(ownerlessStart, writer.PreviousEnd())
 		p.writeLog(writeContext, writer, predecessor, cause, inputEnded)

@@ -76,7 +76,8 @@ type pipeline struct {
 	// The state of this node's writer.
 	writer              atomic.Pointer[videolog.Writer] // nil unless this node writes the log
 	cancelWriter        atomic.Pointer[context.CancelFunc]
-	takeoverStart       atomicTime // zero unless this node is fencing its predecessor or writing
+	isBacklogWritten    atomic.Bool // the writer waits, and the backlog has no segment for it
+	takeoverStart       atomicTime  // zero unless this node is fencing its predecessor or writing
 	lastAcknowledgement atomicTime
 	acknowledgedUntil   atomicTime
 	provisionalEnd      atomicTime // the ExtendableUntil of the seal that a writer continued

@@ -28,11 +28,17 @@ type writerProgress struct {
 	acknowledgedUntil clock.Time
 	advancedAt        clock.Time // when acknowledgedUntil last increased
 	waitsForUplink    bool
+	isOffline         bool // the writer receives no video
 	// recorded is an interval of capture time in which the log certainly has every frame.
 	recorded      clock.Interval
 	nextKeyframes []cluster.NextKeyframe
 	// isSilent is true if the last poll got no answer, and hasStopped if the node answered without the camera.
 	isSilent, hasStopped bool
+}
+
+// hasMissed reports whether the writer is offline, and held has a frame from certainly after its log. w may be nil.
+func (w *writerProgress) hasMissed(held *heldSegment) bool {
+	return w != nil && w.isOffline && held.getFrame(len(held.frames)-1).Earliest >= w.acknowledgedUntil
 }
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
@@ -42,6 +48,7 @@ func newWriterProgress(status cluster.CameraStatus) writerProgress {
 	return writerProgress{
 		acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
 		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil), waitsForUplink: status.WaitsForUplink,
+		isOffline: status.State == cluster.CameraOffline,
 		recorded: clock.Interval{
 			Start: status.ContiguousSince,
 			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),
@@ -136,6 +143,13 @@ func (p *pipeline) followWriter(name string, progress writerProgress) {
 	if p.writer.Load() == nil && progress.recorded.Start < progress.acknowledgedUntil {
 		p.passedUntil.store(max(p.passedUntil.load(), progress.recorded.End))
 		p.backlog.trimRing(progress.recorded)
+		p.importer.start(p.backlog)
+	}
+	// With both sessions down, neither a takeover nor more of the log would store these frames during the outage.
+	if progress.isOffline && p.isStandby() && !p.isResponsible() && p.streamingSince.load() == 0 {
+		p.backlog.setState(stateOffered, func(held *heldSegment) bool {
+			return held.state == statePending && progress.hasMissed(held)
+		})
 		p.importer.start(p.backlog)
 	}
 }

@@ -114,7 +114,18 @@ func (s *server) isOffline(ctx context.Context, cameraID string, coverage videol
 	camera, _ := s.control.GetCamera(cameraID)
 	live := s.cameras.GetStatus(ctx, &camera)
 	return live.IsReported && live.Status.State == cluster.CameraOffline &&
-		live.Status.ReceivedUntil <= coverage.AcknowledgedUntil
+		!hasVideoAfter(live.Status, coverage.AcknowledgedUntil)
+}
+
+// maxSessionOffset bounds the difference between the times that two sessions give one frame, on a usual link.
+const maxSessionOffset = 100 * time.Millisecond
+
+// hasVideoAfter reports whether the owner has received frames after logEnd. After a move, its discarded copy of the log's
+// last frame can end slightly later. More discarded video counts, because another node may import it.
+func hasVideoAfter(status *cluster.CameraStatus, logEnd clock.Time) bool {
+	excess := clock.Interval{Start: logEnd, End: status.ReceivedUntil}
+	return excess.End > excess.Start &&
+		(excess.End.Sub(excess.Start) > maxSessionOffset || len(clock.SubtractIntervals(excess, status.UnheldIntervals)) > 0)
 }
 
 // checkAcknowledged fails while the camera's owner may have video of interval that is not yet readable.
@@ -125,7 +136,8 @@ func (s *server) checkAcknowledged(call *request, interval clock.Interval, cover
 	start := max(coverage.AcknowledgedUntil, interval.Start)
 	live := s.cameras.GetStatus(call, &call.camera)
 	// Without a published gap, the rest of interval is still on the camera's link.
-	isPending := live.Status.ReceivedUntil > start || live.Status.State == cluster.CameraRecording || live.Status.IsGapTentative
+	isPending := hasVideoAfter(live.Status, start) || live.Status.State == cluster.CameraRecording ||
+		live.Status.IsGapTentative
 	if live.IsReported && isPending || !live.IsReported && s.feed.IsSilent(call.camera.Owner) {
 		return newPendingVideoProblem(call.camera.ID, start)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -245,6 +246,32 @@ func TestFileWhoseEndIsSpooledIsRefused(t *testing.T) {
 	f.waitForStatus(path, http.StatusOK)
 	f.isPaused.Store(true)
 	isolated.waitForStatus(path, http.StatusServiceUnavailable)
+}
+
+// The camera failed at a move, and the new owner has discarded its copy of the log's last frames.
+func TestFileIsServedOnceTheOwnerHasDiscardedItsCopyOfTheLastFrames(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	getResponseStatus := func(offset time.Duration, isDiscarded bool) int {
+		excess := clock.Interval{Start: start.Add(time.Second), End: start.Add(time.Second + offset)}
+		status := cluster.CameraStatus{Camera: "a", State: cluster.CameraOffline, ReceivedUntil: excess.End}
+		if isDiscarded {
+			status.UnheldIntervals = []clock.Interval{excess}
+		}
+		f.reportStatus(status)
+		waitUntil(t, "the gateway has the owner's status", func() bool {
+			camera, _ := f.server.control.GetCamera("a")
+			return f.server.cameras.GetStatus(t.Context(), &camera).Status.ReceivedUntil == excess.End
+		})
+		return f.get(fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(2*time.Second))).status
+	}
+	require.Equal(t, http.StatusServiceUnavailable, getResponseStatus(time.Millisecond, false))
+	require.Equal(t, http.StatusOK, getResponseStatus(2*time.Millisecond, true))
+	status := getResponseStatus(300*time.Millisecond, true)
+	knownbug.ExpectFailure(t, "export-after-move-and-outage", func(t knownbug.T) { require.Equal(t, http.StatusOK, status) })
 }
 
 func TestPlaybackDoesNotWaitForAnOfflineCamera(t *testing.T) {

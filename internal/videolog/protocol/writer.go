@@ -36,6 +36,8 @@ type WriterOptions struct {
 	OnAcknowledge func(header segment.Header, machines []string)
 	// OnChange is called when IsReady, Err or the window may have changed.
 	OnChange func()
+	// IsInputOffline, if set, reports that the caller has nothing to append and receives no video.
+	IsInputOffline func() bool
 }
 
 // WriterStatus is a writer's progress.
