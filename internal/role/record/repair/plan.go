@@ -243,9 +243,13 @@ func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange,
 	case len(current.staying) < protocol.CopyCount:
 		current.urgency = Evacuating
 	default:
-		return current, e.Epoch.IsFinal() && !slices.ContainsFunc(current.staying, func(node cluster.Node) bool {
+		isInOtherDomain := func(node cluster.Node) bool {
 			return node.GetFailureDomain() != current.staying[0].GetFailureDomain()
-		})
+		}
+		// Until the epoch is final, such video is only counted, and only if its writer has a member in another domain.
+		current.isWaiting = current.isWaiting || !e.Epoch.IsFinal()
+		return current, !slices.ContainsFunc(current.staying, isInOtherDomain) && (e.Epoch.IsFinal() ||
+			slices.ContainsFunc(e.Members, func(member Member) bool { return isInOtherDomain(member.Node) }))
 	}
 	return current, true
 }

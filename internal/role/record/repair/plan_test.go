@@ -170,3 +170,28 @@ func TestVideoThatFitsNowhereIsReportedAsSingleCopy(t *testing.T) {
 		require.Less(t, target.AvailableBytes, target.CapacityBytes/50, "the space of %s is used", name)
 	}
 }
+
+func TestVideoOfAnOpenEpochInOneDomainIsCountedButNotCopied(t *testing.T) {
+	m := newModelCluster(3, 0)
+	var targets []cluster.RepairTarget
+	e := &EpochInventory{Self: "record-0", LastSequence: 10}
+	for index, domain := range []string{"a", "a", "b"} {
+		name := fmt.Sprint("record-", index)
+		node := m.nodes[name]
+		node.Domain = domain
+		m.nodes[name] = node
+		m.addMember(e, name)
+		targets = append(targets, cluster.RepairTarget{
+			Name: name, Machine: name, Domain: node.GetFailureDomain(), AvailableBytes: 1e12, CapacityBytes: 1e12,
+		})
+	}
+	m.storeCopy(e, "record-0", Span{1, 11})
+	m.storeCopy(e, "record-1", Span{1, 11})
+	plan := PlanEpoch(e, NewTargets(targets))
+	require.EqualValues(t, 10*modelSegmentBytes, plan.Bytes[SingleDomain])
+	require.Empty(t, plan.Jobs)
+	require.True(t, plan.IsReplicated)
+
+	e.Members = e.Members[:2]
+	require.Empty(t, e.listUnderReplicated(e.getSelf()), "a nodeset within one domain needs no index read")
+}
