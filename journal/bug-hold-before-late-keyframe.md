@@ -16,3 +16,6 @@ That covers a reorder depth of 4 at any frame rate, and with segments of 1 s any
 **Cost.** A hold keeps about 4 s more. Five tests that assert exactly which segments remain start their holds later, to keep the same ones.
 
 **Tests.** `TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP`, `TestRangeIsIgnoredIfTheGOPBeforeALateKeyframeMayHaveExpired`.
+
+**Still open** (`hold-with-deep-reordering`). Segment headers have no reorder depth, and a hold allows for four frames. Allowing for the 16 that the codecs permit would keep 12 s more for every hold,
+and was not tried. `TestHoldKeepsItsKeyframeAtAReorderDepthOfSix` is expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -37,4 +38,29 @@ func TestHoldThatEndsInAGapIsAvailableWithoutOneMember(t *testing.T) {
 	require.False(t, isUnavailable(10, 1))
 	require.True(t, isUnavailable(8, 1), "the silent member may have the only copy of stored video")
 	require.True(t, isUnavailable(10, 2), "both copies of video that no audit has seen may be silent")
+}
+
+func TestHoldWithinAGapIsAvailableWithoutOneMember(t *testing.T) {
+	getTime := func(seconds time.Duration) clock.Time { return clock.Time(seconds * time.Second) }
+	// Sequences 1 to 10 are held, and last until 110 s. Sequences 11 to 20 start at 116 s, and have expired.
+	video := clock.Interval{Start: getTime(100), End: getTime(110)}
+	gap := clock.Interval{Start: getTime(112), End: getTime(114)}
+	listing := protocol.NewListing(protocol.Request{Epoch: 1, Interval: gap}, cluster.Epoch{},
+		protocol.Watermark{Sequence: 20, Start: getTime(100), End: getTime(126)}, 2)
+	listing.Retention = protocol.Retention{
+		Camera:   &cluster.Camera{Holds: []cluster.Hold{{Interval: video, Stored: video}, {Interval: gap}}},
+		Settings: cluster.Settings{ExpiryTime: getTime(200)},
+	}
+	listing.AddResponse("a", protocol.Response{
+		Status: protocol.StatusOK,
+		Runs:   []segment.Run{{Epoch: 1, First: 1, Last: 10, Start: video.Start, End: video.End}},
+		LastDeletion: protocol.LastDeletion{
+			Run: segment.Run{Epoch: 1, First: 11, Last: 20, Start: getTime(116), End: getTime(126)}, Cause: cluster.CauseExpired,
+		},
+	})
+	knownbug.ExpectFailure(t, "hold-within-gap", func(t knownbug.T) {
+		for _, missing := range listing.ListMissing() {
+			require.NotEqual(t, cluster.CauseUnavailable, missing.Cause)
+		}
+	})
 }
