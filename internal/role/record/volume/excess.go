@@ -17,26 +17,44 @@ const (
 	// excessEvictionShare is the available share of a disk below which excess is evicted. It is admission's margin.
 	excessEvictionShare = 0.05
 	// A camera has no excess within rateTolerance of its bitrate, plus framingBytesPerSecond for the headers of frames.
-	rateTolerance         = 1.02
+	rateTolerance         = 1.03
 	framingBytesPerSecond = 2 << 10
-	// A node has a sample of a camera's video, which may be of its busiest hours. So that video must also exceed the
-	// bitrate by minExcessShare of the budget.
-	minExcessShare = 0.01
 	// excessScansPerRetention bounds how often all extents are scanned.
 	excessScansPerRetention = 1024
 )
 
 // excessSet selects the extents that are excess.
 type excessSet struct {
-	// ends has the time up to which a camera's unheld video is excess.
-	ends  map[string]clock.Time
-	holds *holdSet
+	// intervals has the time within which a camera's unheld video is excess.
+	intervals map[string]clock.Interval
+	holds     *holdSet
 }
 
 // containsExtent is called under Store.mutex.
 func (x *excessSet) containsExtent(e *extent) bool {
-	end, hasExcess := x.ends[e.stream.camera]
-	return hasExcess && e.end <= end && len(e.listHolds(x.holds)) == 0
+	interval, hasExcess := x.intervals[e.stream.camera]
+	return hasExcess && e.start >= interval.Start && e.end <= interval.End && len(e.listHolds(x.holds)) == 0
+}
+
+// rateLimit says that a camera's declared bitrate was at most bytesPerSecond throughout interval.
+type rateLimit struct {
+	bytesPerSecond float64
+	interval       clock.Interval
+}
+
+// updateRateLimits takes a policy that was just received. The bitrates before this process's first policy are unknown.
+// The caller holds Store.mutex.
+func (s *Store) updateRateLimits(policy *Policy) {
+	now, limits := s.options.Now(), make(map[string]rateLimit, len(policy.BytesPerSecond))
+	for camera, bytesPerSecond := range policy.BytesPerSecond {
+		previous, isKnown := s.rateLimits[camera]
+		start := previous.interval.Start
+		if !isKnown || bytesPerSecond < previous.bytesPerSecond {
+			start = max(now, s.newestVideo)
+		}
+		limits[camera] = rateLimit{bytesPerSecond, clock.Interval{Start: start, End: now}}
+	}
+	s.rateLimits = limits
 }
 
 // SetSpaceShort says whether control expects the cluster's disks to fill, which allows the eviction of excess.
@@ -95,29 +113,42 @@ func (s *Store) hasSameBudgets(earlier *Policy) bool {
 	return s.policy.Retention == earlier.Retention
 }
 
-// findExcess gives each camera the part of the retention that its budget covers at the mean rate of its stored video.
-// The caller holds Store.mutex.
+// findExcess considers only video that was recorded under a known rateLimit. The caller holds Store.mutex.
 func (s *Store) findExcess() *excessSet {
-	storedBytes, storedSeconds := map[string]float64{}, map[string]float64{}
+	extentsByCamera := map[string][]*extent{}
 	for key, t := range s.streams {
-		var bytes, seconds float64
+		limit := s.rateLimits[key.camera]
 		for _, e := range t.extents {
-			if e.end > s.policy.ExpiryTime {
-				bytes, seconds = bytes+float64(e.bytes), seconds+e.end.Sub(e.start).Seconds()
+			if limit.bytesPerSecond > 0 && e.start >= limit.interval.Start && e.start < limit.interval.End {
+				extentsByCamera[key.camera] = append(extentsByCamera[key.camera], e)
 			}
 		}
-		storedBytes[key.camera] += bytes
-		storedSeconds[key.camera] += seconds
 	}
-	excess, now := &excessSet{ends: map[string]clock.Time{}, holds: s.holds}, min(s.options.Now(), s.newestVideo)
-	for camera, bytes := range storedBytes {
-		declaredRate, seconds := s.policy.BytesPerSecond[camera], storedSeconds[camera]
-		allowedBytes := (declaredRate*rateTolerance + framingBytesPerSecond) * seconds
-		if declaredRate > 0 && bytes > allowedBytes+minExcessShare*declaredRate*s.policy.Retention.Seconds() {
-			excess.ends[camera] = now.Add(-time.Duration(float64(s.policy.Retention) * allowedBytes / bytes))
+	excess := &excessSet{intervals: map[string]clock.Interval{}, holds: s.holds}
+	for camera, extents := range extentsByCamera {
+		limit := s.rateLimits[camera]
+		if end, hasExcess := findExcessEnd(extents, limit.bytesPerSecond, s.policy.Retention); hasExcess {
+			excess.intervals[camera] = clock.Interval{Start: limit.interval.Start, End: end}
 		}
 	}
 	return excess
+}
+
+// findExcessEnd adds up one camera's extents from the newest, and returns the end of the one that exceeds the budget
+// within a retention. The sum is a lower bound of what the camera sent, whichever part of its video other nodes have.
+func findExcessEnd(extents []*extent, bytesPerSecond float64, retention time.Duration) (clock.Time, bool) {
+	slices.SortFunc(extents, func(a, b *extent) int { return cmp.Compare(b.end, a.end) })
+	remainingBytes := (bytesPerSecond*rateTolerance + framingBytesPerSecond) * retention.Seconds()
+	windowStart, countedStart := extents[0].end.Add(-retention), clock.MaxTime
+	for _, e := range extents {
+		if e.start < windowStart || e.end > countedStart { // An overlapping extent may be another copy of the same video.
+			continue
+		}
+		if remainingBytes, countedStart = remainingBytes-float64(e.bytes), e.start; remainingBytes < 0 {
+			return e.end, true
+		}
+	}
+	return 0, false
 }
 
 // rewriteVolume syncs the segments that are not excess in a new volume, and then deletes the old one. It copies without

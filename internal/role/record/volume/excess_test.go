@@ -22,6 +22,7 @@ func runWithBudgets(t *testing.T, options Options, holds map[string][]clock.Inte
 	runWithStore(t, options, func(t *testing.T, f *fixture) {
 		f.followPolicy(Policy{Retention: 100 * time.Second, Holds: holds, BytesPerSecond: map[string]float64{
 			"a": declaredSegmentSize, "b": declaredSegmentSize, "c": declaredSegmentSize,
+			"d": declaredSegmentSize, "e": declaredSegmentSize,
 		}})
 		f.SetSpaceShort(true)
 		test(t, f)
@@ -133,5 +134,60 @@ func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
 			store.requireStored("c", 60, 88)
 			require.NoError(t, store.Close())
 		}
+	})
+}
+
+// fillWithExcess records until the disk evicts excess of camera c. recordOthers appends the other video of a sequence.
+func (f *fixture) fillWithExcess(last uint64, recordOthers func(sequence uint64)) {
+	for sequence := uint64(1); sequence <= last; sequence++ {
+		f.recordRange(sequence, sequence, 5*declaredSegmentSize/2, "c")
+		recordOthers(sequence)
+	}
+	require.NotZero(f.t, f.GetEviction("c"))
+}
+
+func TestBusyPeriodOfACameraWithinItsBudgetIsNotExcess(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(_ *testing.T, f *fixture) {
+		f.fillWithExcess(99, func(sequence uint64) {
+			f.appendRange(sequence, sequence, declaredSegmentSize, "b")
+			if sequence <= 50 { // Other nodes have the quiet half of the retention.
+				f.appendRange(sequence, sequence, 7*declaredSegmentSize/4, "a")
+			}
+		})
+		f.requireRuns("a", makeRun(1, 50))
+	})
+}
+
+func TestVideoBeforeABitrateWasLoweredIsNotExcess(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(_ *testing.T, f *fixture) {
+		f.fillWithExcess(99, func(sequence uint64) {
+			f.appendRange(sequence, sequence, declaredSegmentSize, "b")
+			size := declaredSegmentSize
+			if sequence > 70 {
+				size /= 3
+			}
+			f.appendRange(sequence, sequence, size, "a")
+			if sequence == 70 {
+				f.followPolicy(Policy{Retention: 100 * time.Second, BytesPerSecond: map[string]float64{
+					"a": declaredSegmentSize / 3, "b": declaredSegmentSize, "c": declaredSegmentSize,
+				}})
+			}
+		})
+		f.requireRuns("a", makeRun(1, 99))
+	})
+}
+
+func TestExcessThatIsSpreadOverNodesCostsOtherCamerasNoVideo(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
+		for sequence := uint64(1); sequence <= 99; sequence++ {
+			f.recordRange(sequence, sequence, declaredSegmentSize, "a")
+			// Each of these cameras sends twice its rate, and other nodes have the other half of its video.
+			if sequence <= 50 {
+				f.appendRange(sequence, sequence, 2*declaredSegmentSize, "b", "d")
+			} else {
+				f.appendRange(sequence, sequence, 2*declaredSegmentSize, "c", "e")
+			}
+		}
+		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) { require.Zero(t, f.GetEviction("a")) })
 	})
 }

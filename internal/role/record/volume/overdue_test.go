@@ -72,8 +72,8 @@ func TestVolumeOfWhichOnlyHeldSegmentsRemainIsNotPinned(t *testing.T) {
 
 func TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP(t *testing.T) {
 	// At 1 frame/s with a reorder depth of 4, the keyframe of sequence 10 is shown as sequence 14 starts.
-	for _, delay := range []time.Duration{40 * time.Millisecond, 3900 * time.Millisecond} {
-		runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+	for delay, first := range map[time.Duration]uint64{40 * time.Millisecond: 4, 3900 * time.Millisecond: 7} {
+		runWithStore(t, Options{}, func(_ *testing.T, f *fixture) {
 			f.appendRange(1, 30, 1000, "a") // Sequences 7 and 10 have keyframes.
 			f = f.reopenWithHook(nil)
 			hold := getInterval(10, 20)
@@ -84,8 +84,7 @@ func TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP(t *testing.T) {
 				})
 				time.Sleep(2 * maintenanceInterval)
 			}
-			f.requireStored("a", 7, 20)
-			require.NotContains(t, f.verifySegments("a"), uint64(1))
+			f.requireRuns("a", makeRun(first, 20))
 		})
 	}
 }

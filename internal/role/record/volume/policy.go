@@ -85,6 +85,7 @@ func (s *Store) SetPolicy(policy Policy) {
 		}
 	}
 	s.dropUnusedWatermarks(&policy)
+	s.updateRateLimits(&policy)
 	s.applyPolicy(&policy)
 }
 

@@ -35,6 +35,7 @@ type Store struct {
 
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
 	mutex              sync.Mutex
+	rateLimits         map[string]rateLimit
 	streams            map[streamKey]*stream
 	deletionWatermarks map[string]deletionWatermark
 	expiredRuns        map[streamKey]segment.Run
