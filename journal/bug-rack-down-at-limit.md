@@ -43,3 +43,23 @@ Holds are estimated with segments of 1 s.
 `TestRepairLeavesEachNodeTheSpaceForItsShare`, `TestRepairLeavesTheSpaceOfPreallocatedVolumes`, `TestSpaceThatExpiresBetweenProjectionsIsNotSpare`, `TestSpaceThatExpiresDuringAJobIsNotSpare`,
 `TestRepairedCopiesOfMixedAgesFreeTheirSpaceAsTheyExpire`. Tests with literal reservations were recomputed. The deletion simulation declares half its former bitrate, which reserves the same bytes a second. It now shows a missing
 report of evictions in 8 of 150 runs, not always for the same seeds, so that search has 200 seeds instead of 30.
+
+**Measured overhead.** Bytes of volume and index files for each of a segment's two copies, above the declared bitrate, on real processes with segments of 1 s. One run of about 17 s each, so the files' own headers and any surplus copy count too.
+
+| cameras | record nodes | overhead |
+| --- | --- | --- |
+| 4 at 0.05 Mbit/s | 3 | 2.0 kB |
+| 57 at 0.5 Mbit/s | 6 | 2.7 kB |
+| 18 at 1 Mbit/s | 10 | 7.2 kB |
+
+It is highest where few cameras share a node's commits, and admission does not know how many will. So 5 KiB does not overstate the upper bound, and it stays; the last row exceeds it by 1.7% of the video, within admission's
+margin of 5%. The delay of expiry is the sum of its configured steps, and was not measured.
+
+**Adapted reproductions.** Admission now refuses the load of five testers' scripts, so they run as copies:
+
+| script | change | why it is as strict |
+| --- | --- | --- |
+| `rack_failure_evicts` | as many of its 60 cameras as the reported limit admits | It fills the limit, and an alarm fails it too. |
+| `expansion_evicts_unexpired` | as many of its 57 cameras as the reported limit admits | `050efbe` gets the original load. A first copy with a fixed 52 cameras passed there, and was replaced. |
+| `surplus_copies_evict` | 17 cameras instead of 18 | It still fails on `050efbe`. |
+| `restore_reverts_cameras`, `one_fast_clock_stops_alerts` | a disk quota of 400 MB instead of 200 MB | Neither depends on disk space. |
