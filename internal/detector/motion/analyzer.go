@@ -32,11 +32,9 @@ type Analyzer struct {
 	aligner         aligner
 	staticObjects   []staticObject
 	absorbedObjects []absorbedObject
-	hiddenFloor     hiddenFloor
 	text            textFilter
 	movingBounds    []image.Rectangle // of the other objects in the previous picture
 	restingBounds   []image.Rectangle // of the objects in zones that have not moved since the previous picture
-	oversizedBounds []image.Rectangle // of the objects above max_object_area, likewise
 	// hasMovingDetection is true if Analyze has last returned an object that is not static.
 	hasMovingDetection bool
 	hasImportedPatch   bool
@@ -57,11 +55,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 		a.followCamera(shift)
 	}
 	cellCount := float64(len(m.current.cells))
-	changedCount := m.compareCells()
-	if a.restoreHiddenFloor() {
-		changedCount = m.compareCells()
-	}
-	if float64(changedCount) > maxChangedArea*cellCount {
+	if float64(m.compareCells()) > maxChangedArea*cellCount {
 		a.restart(picture)
 		return nil
 	}
@@ -74,7 +68,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 		objects = a.text.removeText(objects, m)
 	}
 	var detections []detector.Detection
-	a.restingBounds, a.oversizedBounds = a.restingBounds[:0], a.oversizedBounds[:0]
+	a.restingBounds = a.restingBounds[:0]
 	for index := 0; index < len(objects); index++ {
 		found := &objects[index]
 		box, area := found.getBox(size), float64(found.computeFilledArea())/cellCount
@@ -86,10 +80,6 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 			Confidence: float64(len(found.cells)) / float64(len(found.cells)+minCellCount),
 		})
 		if area > maxArea {
-			if m.isResting(found) {
-				a.oversizedBounds = append(a.oversizedBounds, found.bounds)
-			}
-			a.keepHiddenFloor(found)
 			parts := found.findProtrusions(size)
 			occluders := slices.DeleteFunc(m.findOccluders(found, int(maxArea*cellCount)), func(occluder component) bool {
 				return slices.ContainsFunc(parts, func(part component) bool { return part.bounds.Inset(-joinDistance).Overlaps(occluder.bounds) })
@@ -121,7 +111,6 @@ func (a *Analyzer) followCamera(shift image.Point) {
 	m.background.shiftCells(shift, &m.current)
 	m.previous.shiftCells(shift, &m.current)
 	m.stillCounts.shiftCells(shift, nil)
-	a.hiddenFloor.shiftCells(shift, &m.current)
 	a.staticObjects = nil // The shifted stillCounts make them static again.
 	remaining := a.absorbedObjects[:0]
 	for _, object := range a.absorbedObjects {

@@ -62,16 +62,11 @@ func (m *backgroundModel) compareCells() (changedCount int) {
 			changedCount++
 			m.countStillPicture(index)
 		}
-		background.moveToward(target)
+		background.luma += (target.luma - background.luma) / learningPeriod
+		background.blue += (target.blue - background.blue) / learningPeriod
+		background.red += (target.red - background.red) / learningPeriod
 	}
 	return changedCount
-}
-
-// moveToward is one picture's step of learning.
-func (c *color) moveToward(target color) {
-	c.luma += (target.luma - c.luma) / learningPeriod
-	c.blue += (target.blue - c.blue) / learningPeriod
-	c.red += (target.red - c.red) / learningPeriod
 }
 
 // isExplainedByNeighbors reports whether the cell is within the range of the background's 3x3 cells. That

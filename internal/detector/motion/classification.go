@@ -147,7 +147,7 @@ func (m *backgroundModel) hasNewEdge(index int, gain float32, threshold int32) b
 func (m *backgroundModel) findObjects(minCellCount int) (objects []component) {
 	for _, found := range extractComponents(&m.foreground) {
 		switch edges := m.measureOutline(&found); {
-		case edges.isGhost() && m.isResting(&found):
+		case edges.isGhost() && 2*m.countStillCells(&found, 1) > len(found.cells):
 			m.hasCurrentCopy = false
 			for _, cell := range found.cells {
 				m.absorbCell(m.changed.getIndex(cell))

@@ -9,7 +9,7 @@ import (
 // not count. In an armed one it must become background, or a person on top of it is compared with the floor that it hides.
 func (a *Analyzer) retainObject(found *component, isArmed bool) {
 	m := &a.model
-	if m.isResting(found) {
+	if 2*m.countStillCells(found, 1) > len(found.cells) {
 		a.restingBounds = append(a.restingBounds, found.bounds)
 	}
 	if isArmed {
@@ -19,10 +19,6 @@ func (a *Analyzer) retainObject(found *component, isArmed bool) {
 		count := &m.stillCounts.cells[m.changed.getIndex(cell)]
 		*count = min(*count, staticStillCount)
 	}
-}
-
-func (m *backgroundModel) isResting(found *component) bool {
-	return 2*m.countStillCells(found, 1) > len(found.cells)
 }
 
 // Patch is the background behind an object at rest. An analyzer that starts while the object is there needs it to
@@ -35,7 +31,7 @@ type Patch struct {
 const bytesPerColor = 3
 
 // ExportPatches returns a patch for each object at rest in a zone, up to the area of one picture. A moving object can be
-// anywhere in the other analyzer's first picture, so it adds a patch of the whole background. A waiting train has one too.
+// anywhere in the other analyzer's first picture, so it adds a patch of the whole background.
 func (a *Analyzer) ExportPatches() (patches []Patch) {
 	background, cellCount := &a.model.background, 0
 	if a.hasMovingDetection {
@@ -48,7 +44,7 @@ func (a *Analyzer) ExportPatches() (patches []Patch) {
 			patches = append(patches, makePatch(background, bounds))
 		}
 	}
-	return append(patches, a.exportTrainPatches()...)
+	return patches
 }
 
 func makePatch(background *grid[color], bounds image.Rectangle) Patch {
