@@ -31,6 +31,7 @@ type Analyzer struct {
 	model           backgroundModel
 	aligner         aligner
 	staticObjects   []staticObject
+	coveredObjects  []coveredObject
 	absorbedObjects []absorbedObject
 	text            textFilter
 	movingBounds    []image.Rectangle // of the other objects in the previous picture
@@ -111,7 +112,7 @@ func (a *Analyzer) followCamera(shift image.Point) {
 	m.background.shiftCells(shift, &m.current)
 	m.previous.shiftCells(shift, &m.current)
 	m.stillCounts.shiftCells(shift, nil)
-	a.staticObjects = nil // The shifted stillCounts make them static again.
+	a.staticObjects, a.coveredObjects = nil, nil // The shifted stillCounts make them static again.
 	remaining := a.absorbedObjects[:0]
 	for _, object := range a.absorbedObjects {
 		if object.shiftCells(shift, &m.background) {
@@ -124,6 +125,7 @@ func (a *Analyzer) followCamera(shift image.Point) {
 // findObjects returns the moving objects and the static ones.
 func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	m := &a.model
+	a.restoreCoveredObjects()
 	remaining := a.staticObjects[:0]
 	for _, object := range a.staticObjects {
 		object.hasExpired = object.hasExpired || m.countStillCells(&object.component, maxStillCount-1) > 0
@@ -131,6 +133,7 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 			remaining = append(remaining, object)
 		} else {
 			a.absorbObject(&object)
+			a.keepCoveredObject(&object, maxPersonCellCount)
 		}
 	}
 	a.staticObjects = remaining

@@ -75,30 +75,46 @@ func (a *Analyzer) isCovered(object *staticObject, maxPersonCellCount int) bool 
 		}) || a.model.isOccluded(object))
 }
 
-// subtractObject clears the object's unchanged cells in m.changed. It returns false, and changes nothing, once
-// the object has moved, has left or has become background.
-func (m *backgroundModel) subtractObject(object *staticObject, isCovered bool) bool {
-	// A column has moved if this many of its cells have. A passing person covers few columns of a train.
-	const minMovedCount = 3
-	isUnchanged := func(position int) bool {
-		return m.current.cells[object.indexes[position]].computeDistance(object.colors[position]) <= m.threshold
-	}
-	movedCounts, movedColumnCount, foregroundCount := make([]int, object.bounds.Dx()), 0, 0
-	for position, index := range object.indexes {
+// hasLeft reports whether half of the object has uncovered the background, or has become background.
+func (m *backgroundModel) hasLeft(object *staticObject) bool {
+	foregroundCount := 0
+	for _, index := range object.indexes {
 		foregroundCount += int(m.changed.cells[index])
-		if !isUnchanged(position) {
-			count := &movedCounts[m.changed.getPoint(index).X-object.bounds.Min.X]
-			*count++
-			if *count == min(minMovedCount, object.bounds.Dy()) {
-				movedColumnCount++
+	}
+	return 2*foregroundCount < len(object.cells)
+}
+
+// compareAppearance reports whether three fifths of the object's columns are unchanged. A passing person covers few columns of a train.
+// runCount is the number of separate runs of the other columns.
+func (m *backgroundModel) compareAppearance(object *staticObject) (isSame bool, runCount int) {
+	// A column has moved if this many of its cells have.
+	const minMovedCount = 3
+	movedCounts, movedColumnCount := make([]int, object.bounds.Dx()), 0
+	for position, index := range object.indexes {
+		if m.current.cells[index].computeDistance(object.colors[position]) > m.threshold {
+			movedCounts[m.changed.getPoint(index).X-object.bounds.Min.X]++
+		}
+	}
+	minCount := min(minMovedCount, object.bounds.Dy())
+	for column, count := range movedCounts {
+		if count >= minCount {
+			movedColumnCount++
+			if column == 0 || movedCounts[column-1] < minCount {
+				runCount++
 			}
 		}
 	}
-	if !isCovered && 5*movedColumnCount > 2*len(movedCounts) || 2*foregroundCount < len(object.cells) || m.hasMoved(object) {
+	return 5*movedColumnCount <= 2*len(movedCounts), runCount
+}
+
+// subtractObject clears the object's unchanged cells in m.changed. It returns false, and changes nothing, once
+// the object has moved, has left or has become background.
+func (m *backgroundModel) subtractObject(object *staticObject, isCovered bool) bool {
+	if isSame, _ := m.compareAppearance(object); !isCovered && !isSame || m.hasLeft(object) || m.hasMoved(object) {
 		return false
 	}
 	for position, index := range object.indexes {
-		if isUnchanged(position) {
+		if m.current.cells[index].computeDistance(object.colors[position]) <= m.threshold {
 			m.changed.cells[index] = 0
 		}
 	}
