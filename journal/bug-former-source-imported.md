@@ -31,5 +31,8 @@ A user who also has the former site is not limited. A filter for each segment wo
 
 **Cost.** One rollover at such a move, and under a second of 503 and of unreadable video for the new site. A gateway of an earlier release does not apply the rule.
 
-**Tests.** `TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL` and `TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource`. The former expected failure demanded that the video
-not be stored, which no node could decide; `TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse` replaces it.
+**Tests.** `TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL` and `TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource`. `TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse` checks the end that readers use.
+
+**Still open** as `unfenced-writer-keeps-old-source`, as the reviewer, a model, pointed out: after a removal, or a change of `main_url` within a site, that video is stored and served.
+Refusing it would stop recording in every outage of control, and deleting it would lose acknowledged video. A filter in each read path was not tried.
+`TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource` is expected to fail; it checks the log, so such a filter would need a test at the gateway.

@@ -15,4 +15,5 @@
 
 A rolling upgrade moves most cameras once from an old node to a new one, where no earlier scene exists, so the change was not kept. The old node cannot be made to send its background.
 
-**Test.** `TestPersonWhoLeavesAfterAMoveFromAnEarlierReleaseRaisesNoAlert` is expected to fail.
+**Test.** `TestPersonWhoLeavesAfterAMoveFromAnEarlierReleaseRaisesNoAlert` is expected to fail. Its former owner hands over its alert and no scene. The person must walk
+away: one who vanishes at once raised no second alert. `TestPersonWhoLeavesAfterAMoveRaisesNoAlert` passes the same assertion within one release.

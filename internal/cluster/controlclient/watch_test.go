@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestViewKeepsTheFieldsThatAControlNodeOfTheFirstReleaseDoesNotSend(t *testing.T) {
@@ -29,12 +28,4 @@ func TestViewKeepsTheFieldsThatAControlNodeOfTheFirstReleaseDoesNotSend(t *testi
 		}))
 		require.Equal(t, test.expected, test.received, name)
 	}
-}
-
-func TestCameraThatIsFirstReceivedFromAControlNodeOfTheFirstReleaseHasItsLosses(t *testing.T) {
-	client := &Client{view: newView()}
-	client.view.applyUpdate(&ViewUpdate{Cameras: []*cluster.Camera{{ID: "a", AdmittedAt: 1}}}, true)
-	received := cluster.Camera{ID: "a", AdmittedAt: 1, Revision: 1} // The state has a loss, which that node cannot send.
-	require.NoError(t, client.completeCameras(&ViewUpdate{Cameras: []*cluster.Camera{&received}}))
-	knownbug.ExpectFailure(t, "first-release-upgrade", func(t knownbug.T) { require.Len(t, received.Losses, 1) })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestCutOffOwnerStoresNoVideoFromAfterARemovalOrAChangeOfURL(t *testing.T) {
@@ -136,17 +137,41 @@ func TestViewFromAnEarlierReleaseLosesNoVideoAfterAChangeOfURL(t *testing.T) {
 	})
 }
 
+// changeSourceBehindWriteQuorum is changeSourceDuringPartition with the record nodes on the side of owner.
+func (c *testCluster) changeSourceBehindWriteQuorum(owner *testNode, change func(*cluster.Camera)) (int, logSummary) {
+	return c.changeSourceDuringPartition(func(isPartitioned bool) {
+		owner.client.isPartitioned.Store(isPartitioned)
+		for _, control := range c.replicaControls {
+			if control.view.Store(nil); isPartitioned {
+				control.view.Store(new(c.getCamera()))
+			}
+		}
+	}, change)
+}
+
+func TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+			changeIndex, summary := c.changeSourceBehindWriteQuorum(nodes[0], func(camera *cluster.Camera) {
+				if isRemoved {
+					camera.RemovedAt = c.clock.Now()
+				} else {
+					c.changeMainURL(camera)
+				}
+			})
+			require.Equal(t, 100, summary.countStoredFrames(changeIndex-100, changeIndex))
+			knownbug.ExpectFailure(t, "unfenced-writer-keeps-old-source", func(t knownbug.T) {
+				require.Zero(t, summary.countStoredFrames(changeIndex+26, changeIndex+225))
+			})
+		})
+	}
+}
+
 func TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
-		changeIndex, summary := c.changeSourceDuringPartition(func(isPartitioned bool) {
-			nodes[0].client.isPartitioned.Store(isPartitioned)
-			for _, control := range c.replicaControls {
-				if control.view.Store(nil); isPartitioned {
-					control.view.Store(new(c.getCamera()))
-				}
-			}
-		}, func(camera *cluster.Camera) { // as control does for a change of the site too
+		changeIndex, summary := c.changeSourceBehindWriteQuorum(nodes[0], func(camera *cluster.Camera) { // as control does for a change of the site too
 			c.changeMainURL(camera)
 			camera.Epochs = slices.Clone(camera.Epochs)
 			camera.Epochs[0].Outdated = true

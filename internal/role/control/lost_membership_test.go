@@ -170,17 +170,34 @@ func TestLostOpenEpochReturnsAfterItsPredecessorWasPruned(t *testing.T) {
 // The restored state gets the same backup and records as if the removal had never happened and record-2 were lost.
 func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+		secret := []byte("secret")
+		h.setAccessKey(secret)
+		token := &controlclient.Document{Kind: "token", Key: "a", Value: []byte("1"), Revision: controlclient.AnyRevision}
+		require.Nil(t, h.administer(controlclient.Request{PutDocument: token}).Err)
 		backup, records := h.clone(), h.buildRecords()
+		for _, record := range records {
+			record.AccessCopies = buildUpload(h.state).Documents
+		}
 		for index := range 2 {
 			delete(h.running, fmt.Sprint("record-", index))
 			h.startNode(fmt.Sprint("record-", index+3), cluster.RoleRecord)
 		}
 		h.advanceTime(stablePeriod)
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
+		require.Nil(t, h.administer(controlclient.Request{DeleteDocument: token}).Err)
+		newerRecord := h.buildRecord("record-3")
+		newerRecord.AccessCopies = buildUpload(h.state).Documents
+		isTokenAccepted := func() bool { // as a gateway decides
+			_, exists := h.documents[getDocumentID(token)]
+			return exists && !h.header.Settings.AreCredentialsSuspended
+		}
+
 		h.restoreBackup(backup)
+		h.setAccessKey(secret)
+		require.False(t, isTokenAccepted())
 		h.stopAndMerge(records, []string{"record-2"})
-		knownbug.ExpectFailure(t, "restore-from-stale-majority", func(t knownbug.T) {
-			require.True(t, h.header.Settings.AreCredentialsSuspended)
-		})
+		knownbug.ExpectFailure(t, "restore-from-stale-majority", func(t knownbug.T) { require.False(t, isTokenAccepted()) })
+		h.mergeRecord("record-3", newerRecord)
+		require.NotContains(t, h.documents, getDocumentID(token))
 	})
 }

@@ -64,6 +64,9 @@ type simulation struct {
 	wallSkew     time.Duration
 	writers      []*simulatedWriterState
 	mutation     mutation
+	// hasBitrateBurst means that the cameras exceed their declared bitrate after the last fault. That fills the disks
+	// while no change of a node triggers an audit.
+	hasBitrateBurst bool
 }
 
 func (n *simulatedNode) isConnected() bool {

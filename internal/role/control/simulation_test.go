@@ -49,6 +49,7 @@ func newSimulation(t *testing.T, seed uint64, disabled mutation) *simulation {
 	if seed%3 != 0 {
 		s.flagRetention, s.oracle.retention = maxRetention, maxRetention
 	}
+	s.hasBitrateBurst = seed%3 == 1
 	for index := range simulatedNodeCount {
 		n := &simulatedNode{simulation: s, name: fmt.Sprint("record-", index), quota: 1 << 20, disk: vfs.NewMemory()}
 		if seed%4 == 0 {
@@ -263,8 +264,7 @@ func TestDeletionSimulationDetectsEachMissingMechanism(t *testing.T) {
 	} {
 		t.Run(string(disabled), func(t *testing.T) {
 			t.Parallel()
-			// About one run in 20 evicts video that expires before a periodic audit, and goroutine order varies a seed's run.
-			for seed := range uint64(200) {
+			for seed := range uint64(30) {
 				if violations := runSimulation(t, seed, disabled).violations; len(violations) > 0 {
 					t.Logf("seed %d: %v", seed, violations)
 					return

@@ -22,6 +22,8 @@ const (
 	// A segment and its batch header fill 8 KiB, so a disk of 1 MiB has volumes of 4 segments.
 	simulatedSegmentBytes = 7900
 	simulatedBitrateMbps  = 4096 * 8 / 60e6 // Admission doubles so low a rate for padding, to 8 KiB a minute.
+	burstSegmentBytes     = simulatedSegmentBytes + 3*8192
+	burstStepCount        = 40
 	stepsPerEpoch         = 15
 	repairedPerStep       = 12
 )
@@ -40,9 +42,9 @@ type simulatedWriterState struct {
 }
 
 func appendSegment(header segment.Header, write func(segment.Segment, func(error))) error {
-	body, result := bufferpool.Get(simulatedSegmentBytes), make(chan error, 1)
+	body, result := bufferpool.Get(int(header.Size)), make(chan error, 1)
 	clear(body.Bytes)
-	header.Size, header.CRC32C = simulatedSegmentBytes, segment.ComputeChecksum(body.Bytes)
+	header.CRC32C = segment.ComputeChecksum(body.Bytes)
 	write(segment.Segment{Header: header, Body: body}, func(err error) { result <- err })
 	return <-result
 }
@@ -97,7 +99,10 @@ func (s *simulation) recordSegment(w *simulatedWriterState) {
 	}
 	header := segment.Header{
 		Camera: w.camera.ID, Epoch: w.epoch.Number, Sequence: w.lastSequence + 1, Watermark: w.lastSequence,
-		Start: max(w.end, now.Add(-2*stepDuration)), End: now,
+		Start: max(w.end, now.Add(-2*stepDuration)), End: now, Size: simulatedSegmentBytes,
+	}
+	if s.hasBitrateBurst && s.step > lastFaultStep && s.step <= lastFaultStep+burstStepCount {
+		header.Size = burstSegmentBytes
 	}
 	header.FirstKeyframe = header.Start
 	var holders, refusers []*simulatedNode

@@ -45,6 +45,31 @@ func TestGapOfACameraWhoseOwnerIsDownIsAnnounced(t *testing.T) {
 	require.Empty(t, gapindex.ConvertEvents(events))
 }
 
+// The log continues past the owner's DownSince, as that of an owner that was only cut off.
+func TestAnnouncedGapIsWithdrawnWhenTheCameraIsHealthyAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.recordFrames("a", newOpaqueFrames(f.putCamera("a", ""), 2*time.Minute, 10), 250)
+	f.captureView.Close()
+	var owner cluster.Node
+	waitUntil(t, "the owner is down", func() bool {
+		owner, _ = f.server.control.GetNode("capture-0")
+		return owner.DownSince != 0
+	})
+	announcer := newOwnerlessGapAnnouncer(f.server)
+	announcer.handleChange(api.Health{Cameras: []string{"a"}})
+	require.Equal(t, []clock.Time{owner.DownSince}, announcer.announcedStarts["a"])
+	announcer.handleChange(api.Health{Cameras: []string{"a"}, Healthy: true})
+	waitUntil(t, "this announcer has ended its announcement", func() bool {
+		announcer.checkCameras(t.Context(), false)
+		return len(announcer.announcedStarts["a"]) == 0
+	})
+	events := f.waitForGapEvents("a", 2)
+	require.Equal(t, []clock.Time{owner.DownSince, owner.DownSince}, []clock.Time{events[0].Time, events[1].Time})
+	require.ElementsMatch(t, []clock.Time{0, owner.DownSince}, []clock.Time{events[0].Gap.End, events[1].Gap.End})
+	require.Empty(t, gapindex.ConvertEvents(events))
+}
+
 // The announcements are those of a gateway that has stopped since.
 func TestAnnouncedGapIsEndedByAnyGateway(t *testing.T) {
 	t.Parallel()

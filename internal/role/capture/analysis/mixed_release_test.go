@@ -2,31 +2,75 @@ package analysis
 
 import (
 	"image"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
-// An owner of an earlier release hands over no scene and keeps no copy, so its successor starts from its first picture.
+// openOccupiedLane returns the lane of a node "owner" in a new cluster, after its alert for a person who stays.
+func openOccupiedLane(t *testing.T) (*testLane, cluster.Event) {
+	c := newTestCluster(t, 0)
+	owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+	owner.analyzePictures(5, mediatest.Scene{})
+	owner.analyzePictures(10, occupiedScene)
+	return owner, c.waitForEvents(cluster.EventAlert, 1)[0]
+}
+
+// isDepartureAlerted reports whether l, which has just taken the camera over, raises an alert while the person stays
+// and then walks out of the picture.
+func (l *testLane) isDepartureAlerted() (isAlerted bool) {
+	l.analyzePictures(1, occupiedScene)
+	l.cluster.waitUntil(func() bool {
+		l.dispatcher.mutex.Lock()
+		defer l.dispatcher.mutex.Unlock()
+		return l.sceneCopy.isInherited && l.alerts.isPublisher
+	})
+	for slot := -10; slot < 40; slot++ {
+		person := occupiedScene.Objects[0].Add(image.Pt(12*max(slot, 0), 0))
+		l.analyzePictures(1, mediatest.Scene{Objects: []image.Rectangle{person}})
+		l.dispatcher.mutex.Lock()
+		isAlerted = isAlerted || slices.ContainsFunc(l.alerts.known, func(known *alert) bool {
+			return known.event.Alert.Node == l.camera.Owner
+		})
+		l.dispatcher.mutex.Unlock()
+	}
+	return isAlerted
+}
+
+func TestPersonWhoLeavesAfterAMoveRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	owner, _ := openOccupiedLane(t)
+	require.False(t, owner.openSuccessor(false).isDepartureAlerted())
+}
+
+// An owner of an earlier release stores its alert and hands over its report, but has no scene and keeps no copy. Its
+// lane runs in another cluster, so that only those two reach the successor's.
 func TestPersonWhoLeavesAfterAMoveFromAnEarlierReleaseRaisesNoAlert(t *testing.T) {
 	t.Parallel()
+	owner, ownerAlert := openOccupiedLane(t)
+	owner.Close()
+	owner.dispatcher.mutex.Lock()
+	report := owner.dispatcher.closedReports[owner.camera.ID]
+	owner.dispatcher.mutex.Unlock()
+
 	c := newTestCluster(t, 0)
-	lane := c.openLane(c.startDispatcher("successor"), "camera", cluster.DetectorMotion)
-	hasEntry := false
-	for _, scene := range []mediatest.Scene{occupiedScene, {}} {
-		picture := detector.NewPicture(image.Pt(128, 72))
-		scene.Render(nil).ScaleInto(picture)
-		for range 3 * time.Second / slotDuration {
-			lane.captureTime = lane.captureTime.Add(slotDuration)
-			lane.pictures.Emit(lane.captureTime, picture)
-			hasEntry = hasEntry || len(lane.tracker.ListEnteredTracks()) > 0
-		}
-	}
-	knownbug.ExpectFailure(t, "move-between-releases", func(t knownbug.T) { require.False(t, hasEntry) })
+	earlier := c.startDispatcher("owner")
+	c.UpdateNode("owner", func(node *cluster.Node) { node.FormatVersion = 0 })
+	earlier.mutex.Lock()
+	earlier.closedReports[owner.camera.ID] = report
+	earlier.mutex.Unlock()
+	earlier.publisher.Publish(ownerAlert)
+	c.waitForEvents(cluster.EventAlert, 1)
+
+	camera := owner.camera
+	camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Time: 1}
+	successor := c.openCamera(c.startDispatcher("successor"), camera)
+	successor.captureTime = owner.captureTime
+	isAlerted := successor.isDepartureAlerted()
+	knownbug.ExpectFailure(t, "move-between-releases", func(t knownbug.T) { require.False(t, isAlerted) })
 }

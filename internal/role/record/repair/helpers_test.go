@@ -49,6 +49,8 @@ type testMember struct {
 	store    *volume.Store
 	repairer *Repairer
 	stop     func()
+	// isRepairing is set by startRepair. A repairer that was not started reports an unknown backlog.
+	isRepairing bool
 }
 
 func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster)) {
@@ -79,7 +81,7 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 	}), func() {
 		env.Close()
 		_ = store.Close()
-	}}
+	}, false}
 	c.t.Cleanup(func() { member.stop() })
 	c.updateNode(name, func(n *cluster.Node) {
 		c.members[name] = member
@@ -93,6 +95,7 @@ func (c *testCluster) startRepair(names ...string) {
 		ctx, cancel := context.WithCancel(context.Background())
 		var running sync.WaitGroup
 		running.Go(func() { member.repairer.Run(ctx) })
+		member.isRepairing = true
 		member.stop = func() { cancel(); running.Wait(); closeMember() }
 	}
 }
@@ -193,8 +196,8 @@ func (c *testCluster) waitForCopies(camera string, ranges ...copyRange) {
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		assert.Equal(t, expected, c.countCopies(camera))
 		for name, member := range c.members {
-			if report := member.repairer.GetReport(); report.RoundStartedAt != 0 { // A test may start only some repairers.
-				assert.Zero(t, report.PendingBytes, name)
+			if member.isRepairing {
+				assert.Zero(t, member.repairer.GetReport().PendingBytes, name)
 			}
 		}
 	}, waitTimeout, 100*time.Millisecond)
