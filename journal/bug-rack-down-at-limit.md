@@ -41,8 +41,8 @@ Holds are estimated with segments of 1 s.
 
 **Tests.** `TestLowBitrateCamerasAtTheLimitFitWhileARackStaysDown`, `TestAdmissionCountsThePaddingOfShortSegments`, `TestAdmittedHoldsFitWhileARackStaysDown`, `TestRepairLeavesEachOfTwoRacksTheSpaceForOneCopy`,
 `TestRepairLeavesEachNodeTheSpaceForItsShare`, `TestRepairLeavesTheSpaceOfPreallocatedVolumes`, `TestSpaceThatExpiresBetweenProjectionsIsNotSpare`, `TestSpaceThatExpiresDuringAJobIsNotSpare`,
-`TestRepairedCopiesOfMixedAgesFreeTheirSpaceAsTheyExpire`. Tests with literal reservations were recomputed. The deletion simulation declares half its former bitrate, which reserves the same bytes a second. It now shows a missing
-report of evictions in 8 of 150 runs, not always for the same seeds, so that search has 200 seeds instead of 30.
+`TestRepairedCopiesOfMixedAgesFreeTheirSpaceAsTheyExpire`. Tests with literal reservations were recomputed. The deletion simulation declares half its former bitrate, which reserves the same bytes a second. It then showed a missing
+report of evictions in only 8 of 150 runs, until it got [a bitrate burst](bug-deletion-simulation-sensitivity.md).
 
 **Measured overhead.** Bytes of volume and index files for each of a segment's two copies, above the declared bitrate, on real processes with segments of 1 s. One run of about 17 s each, so the files' own headers and any surplus copy count too.
 

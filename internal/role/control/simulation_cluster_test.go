@@ -77,6 +77,9 @@ func (n *simulatedNode) start() {
 	var err error
 	n.store, err = volume.Open(volume.Options{
 		Directories: []string{"/disk"}, QuotaBytes: n.quota, FS: n.disk, Now: func() clock.Time {
+			if n.clusterClock == nil { // A node has only its wall clock until a leader has chosen the cluster's.
+				return getTrueTime().Add(n.wallSkew)
+			}
 			return n.clusterClock.Now()
 		},
 	})
