@@ -90,3 +90,9 @@ were not traced. With much less than a core for each browser and cluster, these 
 
 `TestEventsBeyondTheMemoryLimitAreStoredLater` failed once on a busy host. It stored 33 MiB on two members under the race detector, which took 15 to 17 s of its 20 s.
 Its 33 filler events now have one ID. They fill the publisher's memory as before, and each store keeps one.
+
+## Starved cores again (J40, J41)
+
+The lead developer, a model, repeated both at `9aa24d2`, pinned to cores that other work shared, at load averages of up to 150. All 73 Go packages without real-time scenarios passed on four cores.
+On two, 65 of 69 browser tests passed. Three of the others timed out, and one export lacked the alert's time. They were not traced further.
+A random test that failed without load had [a cause in the product](bug-capture-time-after-arrival.md).

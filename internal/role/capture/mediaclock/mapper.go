@@ -230,7 +230,8 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	if position.sample.ReorderDepth > 0 {
 		captureTime, presentationTime = s.order.assignTimes(position, captureTime)
 	}
-	captureTime = max(captureTime, s.lastTime.Add(minFrameSpacing))
+	// A decode time is an estimate, which can lie after the presentation time that bounds the origin.
+	captureTime = max(min(captureTime, position.sample.Arrival), s.lastTime.Add(minFrameSpacing))
 	s.presentationOffset = max(presentationTime.Sub(captureTime), 0)
 	s.timeError = max(captureTime.Sub(s.origin.earliest.Add(position.decode)), 0) + minTimeError
 	s.lastTime, s.lastDecode = captureTime, position.decode

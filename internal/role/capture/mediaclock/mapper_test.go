@@ -391,3 +391,32 @@ func TestReportWithMaximumCameraTimeDoesNotOverflow(t *testing.T) {
 	actual, _ := session.AssignTime(position)
 	require.Less(t, actual.Sub(start).Abs(), 2*interval)
 }
+
+func TestReorderedFrameIsNotDatedAfterItsArrival(t *testing.T) {
+	session, sample := new(Mapper).StartSession(start), Sample{Arrival: start}
+	for index, advance := range []int32{0, 12600, -1350} {
+		sample.Timestamp, sample.Arrival = sample.Timestamp+uint32(advance), sample.Arrival.Add(time.Millisecond)
+		sample.Fingerprint, sample.ReorderDepth = sample.Fingerprint+1, index/2*2
+		position, _ := session.ObserveFrame(sample)
+		session.ForceAnchor()
+		actual, _ := session.AssignTime(position)
+		require.LessOrEqual(t, actual, sample.Arrival, "frame %d", index)
+		session.ObserveSenderReport(SenderReport{Arrival: sample.Arrival})
+	}
+}
+
+func TestStepToTheMaximumCameraTimeKeepsTheTimeErrorPositive(t *testing.T) {
+	session, sample := new(Mapper).StartSession(start), Sample{Arrival: start}
+	for index, advance := range []int32{0, -181, 0} {
+		sample.Timestamp, sample.Arrival = sample.Timestamp+uint32(advance), sample.Arrival.Add(time.Millisecond)
+		sample.Fingerprint, sample.Keyframe = sample.Fingerprint+1, index == 1
+		position, _ := session.ObserveFrame(sample)
+		session.ForceAnchor()
+		session.AssignTime(position)
+		require.GreaterOrEqual(t, session.GetTimeError(), minTimeError)
+		if sample.Keyframe {
+			session.ObserveSenderReport(SenderReport{Arrival: sample.Arrival})
+			session.ObserveSenderReport(SenderReport{CameraTime: math.MaxInt64, Arrival: sample.Arrival})
+		}
+	}
+}

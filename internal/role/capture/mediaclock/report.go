@@ -77,6 +77,8 @@ func (c *CameraClock) forgetOffset() {
 // ObserveSenderReport tightens the bounds with an RTCP sender report. Its timestamp is that of the moment at which
 // the camera sent it, which lies between the PLAY request and its arrival.
 func (s *Session) ObserveSenderReport(report SenderReport) {
+	const maxCameraTime = 1 << 62 // in 2116, after every NTP timestamp; the sum of two times does not overflow
+	report.CameraTime = min(report.CameraTime, maxCameraTime)
 	if s.unwrapper.frameCount == 0 {
 		s.earlyReport = cmp.Or(s.earlyReport, report)
 		return
