@@ -57,6 +57,8 @@ type testCaptureNode struct {
 	statuses    sync.Map // camera ID to cluster.CameraStatus
 	statusCalls atomic.Int64
 	isPaused    atomic.Bool
+	// refusalCount is the number of calls for unstored video that fail next, as while the node restarts.
+	refusalCount atomic.Int64
 }
 
 type testGateway struct {
@@ -132,6 +134,9 @@ func startCaptureNode(t testing.TB, controlCluster *controltest.Cluster, name st
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway,
 		func(ctx context.Context, request captureapi.StatusRequest) (statuses []cluster.CameraStatus, _ error) {
 			f.statusCalls.Add(1)
+			if request.OnlyUnstored && f.refusalCount.Add(-1) >= 0 {
+				return nil, context.Canceled
+			}
 			if f.isPaused.Load() {
 				<-ctx.Done()
 			}

@@ -139,3 +139,17 @@ func TestVideoThatAFormerOwnerHasSpooledIsNotOmitted(t *testing.T) {
 	f.waitForStatus("/cameras/a/video.mp4"+buildQuery(0, 3), http.StatusOK)
 	require.Equal(t, string(cluster.CauseCaptureFailover), f.readManifestGaps("/cameras/a/evidence.zip" + buildQuery(0, 3))[0].Cause)
 }
+
+func TestRestartOfAFormerOwnerFailsNoExport(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "")
+	f.recordFrames("a", newOpaqueFrames(start, time.Second, 100), 25)
+	former := f.replaceOwner("a")
+	f.recordFrames("a", newOpaqueFrames(start.Add(2*time.Second), 2*time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", start, start.Add(3*time.Second))
+	f.waitForStatus(path, http.StatusOK)
+	former.refusalCount.Store(3)
+	require.Equal(t, http.StatusOK, f.get(path).status)
+}

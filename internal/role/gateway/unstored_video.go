@@ -7,13 +7,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
-const unstoredVideoTimeout = 3 * time.Second
+const (
+	unstoredVideoTimeout       = 3 * time.Second
+	unstoredVideoRetryInterval = 100 * time.Millisecond
+)
 
 // listPendingHoles returns the parts of interval that coverage lacks, and of which a capture node may still store video.
 func (s *server) listPendingHoles(ctx context.Context, cameraID string, interval clock.Interval,
@@ -48,18 +53,30 @@ func listPossibleHolders(camera *cluster.Camera) []string {
 	return slices.Compact(names)
 }
 
-// fetchUnstoredIntervals returns the times of which the named node may have unstored video of camera. If it runs but does
-// not reply, those are the times at which other nodes took over its epochs.
-func (s *server) fetchUnstoredIntervals(ctx context.Context, camera *cluster.Camera, name string) (intervals []clock.Interval) {
-	if s.isPresumedDead(name) {
-		return nil
-	}
+// fetchUnstoredIntervals returns the times of which the named node may have unstored video of camera. If it neither replies
+// nor is presumed dead within unstoredVideoTimeout, those are the times at which other nodes took over its epochs.
+func (s *server) fetchUnstoredIntervals(ctx context.Context, camera *cluster.Camera, name string) []clock.Interval {
 	ctx, cancel := context.WithTimeout(ctx, unstoredVideoTimeout)
 	defer cancel()
-	intervals, err := s.cameras.FetchUnstoredIntervals(ctx, camera.ID, name)
+	takeovers := listTakeovers(camera, name)
+	intervals, err := backoff.Retry(ctx, func() ([]clock.Interval, error) {
+		if s.isPresumedDead(name) {
+			return nil, nil
+		}
+		intervals, err := s.cameras.FetchUnstoredIntervals(ctx, camera.ID, name)
+		if len(takeovers) == 0 {
+			return intervals, nil
+		}
+		return intervals, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(unstoredVideoRetryInterval)))
 	if err == nil || s.isPresumedDead(name) {
 		return intervals
 	}
+	return takeovers
+}
+
+// listTakeovers returns the times between the end of each epoch of the named node and its seal by another.
+func listTakeovers(camera *cluster.Camera, name string) (intervals []clock.Interval) {
 	written := slices.DeleteFunc(slices.Clone(camera.Epochs), func(epoch cluster.Epoch) bool { return epoch.Import })
 	for index, epoch := range written {
 		if epoch.Owner == name && epoch.Seal != nil && index+1 < len(written) && written[index+1].Owner != name {
