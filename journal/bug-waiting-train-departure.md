@@ -20,3 +20,8 @@ with the floor, and tell a departure from an occlusion.
 **Tests.** The bug is open as `train-in-background`. Its expected failures are `TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert`,
 `TestOnlyThePersonAlertsAtTheDepartureOfATrainInTheFirstPicture` and three cases of `TestOnlyThePersonAlertsAtTheDepartureOfAWaitingTrain`.
 `TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered` and `TestPersonAlertsBeforeAWaitingTrainJustAfterAMove` fail with the attempt.
+
+**A short stop is enough if the train starts slowly.** Another tester, a model, let a drawn train wait for 6 s and depart at 4 to 8 pixels/s^2: 3 of 4 cameras raised 21 false
+alerts each, as on `050efbe`, and none did from 16 pixels/s^2. By reading, `compareAppearance` keeps the train static until two fifths of its columns change, and
+`subtractObject` meanwhile leaves each shifted window edge as an object. No fix was tried yet for this trigger.
+`TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert` is its expected failure, with 13 false alerts at 10 pixels/s.

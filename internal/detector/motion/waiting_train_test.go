@@ -130,6 +130,18 @@ func TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert(t *testing.T) {
 	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Zero(t, p.entryCount) })
 }
 
+func TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(2, 640, image.Rectangle{})
+	p.observeTrain(30, 0, image.Rectangle{})
+	require.Zero(t, p.entryCount)
+	for index := range 25 {
+		p.observeTrain(1, -2*index, image.Rectangle{}) // 10 pixels/s
+	}
+	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Zero(t, p.entryCount) })
+}
+
 var personBeforeTrain = image.Rect(300, 220, 324, 290)
 
 // observePassingTrain shows a second train that covers the waiting one, and no floor below it.

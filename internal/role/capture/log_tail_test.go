@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // The camera stops as it moves, so only its former owner has the last frames. Exports get 503 while those are unstored.
@@ -41,5 +42,28 @@ func TestLastFramesThatOnlyTheStandbyHasAreReportedAndStored(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		require.Empty(t, standby.listUnstoredIntervals())
 		require.NotZero(t, standby.getPipeline(testCameraID).counters.importedSegments.Load())
+	})
+}
+
+// Without RTCP, the standby's last frames are within their time error of the log's end.
+func TestLastFramesOfTheStandbyWithinTheirTimeErrorAreReportedOrStored(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, cameraModel{kind: ordinaryCamera, gopLength: 25, omitsReports: true})
+		owner, standby := c.startCapture("capture-0"), c.startCapture("capture-1")
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(15300 * time.Millisecond)
+		owner.isStalled.Store(true)
+		time.Sleep(300 * time.Millisecond)
+		standby.isStalled.Store(true)
+		time.Sleep(15 * time.Second)
+		importCount := &standby.getPipeline(testCameraID).counters.importedSegments
+		isReportedOrStored := len(standby.listUnstoredIntervals()) > 0 || importCount.Load() > 0
+		owner.isStalled.Store(false)
+		standby.isStalled.Store(false)
+		time.Sleep(30 * time.Second)
+		require.NotZero(t, importCount.Load(), "the log lacked frames of the standby")
+		knownbug.ExpectFailure(t, "export-omits-standby-frames", func(t knownbug.T) {
+			require.True(t, isReportedOrStored, "the frames are neither reported as unstored nor imported during the outage")
+		})
 	})
 }

@@ -1,0 +1,197 @@
+package capture
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/textproto"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/videolog"
+)
+
+// sessionLimiter answers a camera's third session, over both streams, with 453.
+type sessionLimiter struct {
+	mutex        sync.Mutex
+	sessionCount int
+	// firstStream, unless empty, is the only stream that gets sessions. It decides the race, and is cleared at the limit.
+	firstStream string
+}
+
+func (l *sessionLimiter) acquireSession(stream string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.sessionCount == 2 || l.firstStream != "" && l.firstStream != stream {
+		return false
+	}
+	if l.sessionCount++; l.sessionCount == 2 {
+		l.firstStream = ""
+	}
+	return true
+}
+
+func (l *sessionLimiter) releaseSession() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sessionCount--
+}
+
+// waitForRace clears firstStream after 10 s at the latest, because a fix may never open two sessions of one stream.
+func (l *sessionLimiter) waitForRace() {
+	for deadline, isPending := time.Now().Add(10*time.Second), true; isPending; time.Sleep(tickInterval) {
+		l.mutex.Lock()
+		if time.Now().After(deadline) {
+			l.firstStream = ""
+		}
+		isPending = l.firstStream != ""
+		l.mutex.Unlock()
+	}
+}
+
+// startProxy returns the URL that reaches cameraURL through the limiter.
+func (l *sessionLimiter) startProxy(t *testing.T, stream, cameraURL string) string {
+	target, err := url.Parse(cameraURL)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go l.forwardConnection(client, stream, target.Host)
+		}
+	}()
+	return strings.Replace(cameraURL, target.Host, listener.Addr().String(), 1)
+}
+
+func (l *sessionLimiter) forwardConnection(client net.Conn, stream, cameraAddress string) {
+	defer client.Close()
+	camera, err := net.Dial("tcp", cameraAddress)
+	if err != nil {
+		return
+	}
+	defer camera.Close()
+	go func() { _, _ = io.Copy(client, camera) }()
+	requests := textproto.NewReader(bufio.NewReader(client))
+	for isSetup := false; !isSetup; {
+		line, _ := requests.ReadLine()
+		header, err := requests.ReadMIMEHeader()
+		if err != nil {
+			return
+		}
+		if isSetup = strings.HasPrefix(line, "SETUP"); isSetup && !l.acquireSession(stream) {
+			_, _ = fmt.Fprintf(client, "RTSP/1.0 453 Not Enough Bandwidth\r\nCSeq: %s\r\n\r\n", header.Get("CSeq"))
+			return
+		}
+		line += "\r\n"
+		for name := range header {
+			line += name + ": " + header.Get(name) + "\r\n"
+		}
+		_, _ = io.WriteString(camera, line+"\r\n")
+	}
+	defer l.releaseSession()
+	_, _ = io.Copy(camera, requests.R)
+}
+
+// startRTSPPipeline runs the camera's pipeline with real RTSP sessions, on a new node and in real time.
+func (c *testCluster) startRTSPPipeline(name string) *pipeline {
+	env, client := c.network.NewEnv(c.t, name, cluster.RoleCapture), &testControl{testCluster: c, name: name}
+	env.Clock.Adjust(0, 0)
+	eventEnv, eventControl := env.GetEventEnvironment(), &eventlogtest.Control{}
+	eventEnv.DataDir = c.t.TempDir()
+	events := publisher.New(eventEnv, eventControl)
+	shared := &services{
+		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c,
+		counters: newCounters(env.Metrics),
+		reader:   videolog.NewReader(env.GetVideoEnvironment(), client),
+		sender:   videolog.NewSender(env.GetVideoEnvironment(), client, videolog.SenderConfig{}),
+		encoder:  newEncoder(2, env.Config.Scheduler, env.Work),
+		spool:    newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
+		dispatcher: analysis.NewDispatcher(analysis.Config{
+			NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server,
+		}, eventControl, events),
+	}
+	shared.importer = newImporter(shared)
+	cameras := newSupervisor(shared, map[string]*backlog{})
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromCapture, cameras.getCameraStatus)
+	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, cameras.listNextKeyframes)
+	cameras.reconcileCamera(testCameraID)
+	running := cameras.getPipeline(testCameraID)
+	workerContext, stopWorkers := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { shared.encoder.run(workerContext) })
+	group.Go(func() {
+		defer stopWorkers()
+		for ; c.t.Context().Err() == nil; time.Sleep(tickInterval) {
+			cameras.reconcileCamera(testCameraID)
+			cameras.supervisePipelines(cameras.listPipelines(), env.Clock.Now())
+			cameras.gate.recordTick()
+		}
+		cameras.gate.open()
+		running.stop()
+		<-cameras.finished
+		cameras.finishImports()
+	})
+	c.t.Cleanup(func() {
+		group.Wait()
+		shared.sender.Close()
+		shared.reader.Close()
+		shared.dispatcher.Close()
+		events.Close()
+	})
+	return running
+}
+
+func TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams(t *testing.T) {
+	t.Parallel()
+	for _, firstStream := range []string{"main", "sub"} {
+		t.Run(firstStream, func(t *testing.T) {
+			t.Parallel()
+			stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
+			server, err := simulator.Start(simulator.Options{
+				Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}},
+			})
+			require.NoError(t, err)
+			t.Cleanup(server.Close)
+			limiter := &sessionLimiter{firstStream: firstStream}
+			c := startTestCluster(t, cluster.PriorityCritical, cameraModel{})
+			c.updateCamera(func(camera *cluster.Camera) {
+				camera.Spec.MainURL = limiter.startProxy(t, "main", server.ListCameras()[0].MainURL)
+				camera.Spec.SubURL = limiter.startProxy(t, "sub", server.ListCameras()[0].SubURL)
+				camera.Spec.Detector = cluster.DetectorSynthetic
+			})
+			c.assignCamera("capture-0", "capture-1")
+			owner, standby := c.startRTSPPipeline("capture-0"), c.startRTSPPipeline("capture-1")
+			hasMainStream := func() bool { return owner.streamingSince.load() != 0 || standby.streamingSince.load() != 0 }
+			hasSubstream := func() bool {
+				return slices.ContainsFunc([]*pipeline{owner, standby}, func(p *pipeline) bool {
+					lane := p.lane.Load()
+					return lane != nil && lane.HasKeyframe()
+				})
+			}
+			limiter.waitForRace()
+			waitUntil(t, "a node receives a stream", func() bool { return hasMainStream() || hasSubstream() })
+			knownbug.ExpectFailure(t, "two-session-critical-camera", func(t knownbug.T) {
+				require.Eventually(t, func() bool { return hasMainStream() && hasSubstream() }, 5*time.Second, tickInterval,
+					"both sessions stay on the %s stream", firstStream)
+			})
+		})
+	}
+}
