@@ -8,6 +8,9 @@ instead of 0.1 s.
 **Fix.** The owner's status, which the standby already polls, says whether the camera refuses its substream. After 1.2 s of that, the standby closes its own session for 1.2 s.
 An owner of `050efbe` does not report it.
 
+**A regression of that fix,** found by the upgrade tester, a model: at a camera with two sessions in total, the standby's own main stream took the session that it had yielded,
+and nobody analyzed the camera. The standby now opens no session of either stream during a yield.
+
 **Rejected.** A standby that stays away while the owner is refused would leave the camera without analysis if the refusal has another cause, such as a blocked address.
 So it reconnects, and each further attempt waits 8 times as long.
 

@@ -8,3 +8,5 @@ became a new object whenever a lane changed between releases. It needs upgraded 
 
 **An export got 503 while a former owner restarted.** Since exports ask former owners for spooled video, one refused call put their old failover gaps in doubt. The gateway now repeats the call until the node
 replies, is presumed dead, or 3 s have passed. `TestRestartOfAFormerOwnerFailsNoExport` failed before. Cost: such an export waits up to 3 s.
+
+Seed 31418 has the second alerts at `9aa24d2` too, and passes with both fixes.

@@ -29,6 +29,9 @@ func (p *pipeline) useConfiguredCredentials() {
 
 // dialCamera connects with the credentials in use, and with the pending ones if the camera rejects those.
 func (p *pipeline) dialCamera(ctx context.Context, client *rtsp.Client) (*rtsp.Session, error) {
+	if remaining := p.substreamYield.getRemainingTime(); remaining > 0 {
+		concurrency.Sleep(ctx, remaining)
+	}
 	for {
 		inUse := p.credentials.Load()
 		client.SetCredentials(inUse.username, inUse.password)

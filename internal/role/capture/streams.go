@@ -2,11 +2,9 @@ package capture
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
@@ -136,9 +134,6 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 			})
 		}
 		p.substreamError.Store(&err)
-		if errors.Is(err, errSubstreamYielded) {
-			concurrency.Sleep(ctx, yieldDuration)
-		}
 	})
 }
 

@@ -23,6 +23,8 @@ type substreamYield struct {
 	// waitStart is the time of this node's first frame since the owner's refusal began or since the last yield, or zero.
 	waitStart  time.Time
 	yieldCount int // during the current refusal
+	// end is that of the latest yield. The camera may limit the sessions of both streams together, so neither dials before.
+	end time.Time
 }
 
 // observeOwnerSubstream takes the status that the node name has reported. An owner that lacks the main stream while this
@@ -53,7 +55,14 @@ func (y *substreamYield) isDue(now time.Time) bool {
 	if now.Sub(y.waitStart) < yieldDuration<<(3*y.yieldCount) {
 		return false
 	}
-	y.isOwnerRefused, y.waitStart = false, time.Time{}
+	y.isOwnerRefused, y.waitStart, y.end = false, time.Time{}, now.Add(yieldDuration)
 	y.yieldCount++
 	return true
+}
+
+// getRemainingTime is not positive outside a yield.
+func (y *substreamYield) getRemainingTime() time.Duration {
+	y.mutex.Lock()
+	defer y.mutex.Unlock()
+	return time.Until(y.end)
 }

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
@@ -89,4 +91,26 @@ func TestStandbyRarelyYieldsToAnOwnerThatStaysRefused(t *testing.T) {
 	require.Equal(t, 4, countYields(true, time.Hour))
 	require.Zero(t, countYields(false, time.Second))
 	require.Equal(t, 1, countYields(true, 2*time.Second))
+}
+
+func TestStandbyOpensNoSessionOfEitherStreamDuringAYield(t *testing.T) {
+	t.Parallel()
+	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
+	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}}})
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	standby := startSubstream(t, "standby", cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby",
+		Spec: cluster.CameraSpec{SubURL: server.ListCameras()[0].SubURL, Detector: cluster.DetectorSynthetic}})
+	start := time.Now()
+	standby.substreamYield.setOwnerRefused(true)
+	waitUntil(t, "the standby yields", func() bool {
+		err := standby.substreamError.Load()
+		return err != nil && errors.Is(*err, errSubstreamYielded)
+	})
+	client := rtsp.NewClient(standby.buildClientOptions(streamSource{url: server.ListCameras()[0].MainURL}))
+	defer client.Close()
+	session, err := standby.dialCamera(t.Context(), client)
+	require.NoError(t, err)
+	session.Close()
+	require.GreaterOrEqual(t, time.Since(start), 2*yieldDuration, "the wait before the yield, and the yield")
 }
