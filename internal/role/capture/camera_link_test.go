@@ -207,3 +207,35 @@ func TestStandbyContinuesAnOwnerThatDidNotMarkItsRefreshCycles(t *testing.T) {
 		})
 	}
 }
+
+// The camera refuses every node from 8 s to 16 s, and its owner is drained at 13 s.
+func TestOutageKeepsItsCauseAcrossADrain(t *testing.T) {
+	for _, isDrained := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{kind: singleSessionCamera, gopLength: 25})
+			c.assignCamera("capture-0", "")
+			time.Sleep(8200 * time.Millisecond)
+			c.sessionCount.Add(1)
+			nodes[0].mustReconnect.Store(true)
+			time.Sleep(5 * time.Second)
+			if isDrained {
+				c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveDrain, ClosesFirst: true})
+			}
+			time.Sleep(3 * time.Second)
+			c.sessionCount.Add(-1)
+			time.Sleep(10 * time.Second)
+			require.NotZero(t, c.requireValidLog().gapCount)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			require.NotEmpty(t, c.gapEvents)
+			isDiscontinuity := slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
+				return event.Gap.Cause == cluster.CauseDiscontinuity
+			})
+			if !isDrained {
+				require.False(t, isDiscontinuity)
+				return
+			}
+			knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) { require.False(t, isDiscontinuity) })
+		})
+	}
+}
