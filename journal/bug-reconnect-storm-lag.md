@@ -10,3 +10,6 @@ equally between setups and segments, so the limit protected nothing.
 **Test.** `TestStormDelaysNeitherReturningNorHealthyCameras` runs one node of that scenario on the virtual clock. The longest wait of a returning camera fell from 3.1 to 1.1 s.
 
 **Cost.** In that test a healthy camera's longest wait rose from 20 to 85 ms, because every slot can be inside a setup.
+
+**Partly fixed.** On an idle host, one run each at `ff2432b`: 800 cameras on four nodes now pass, with 4.8 s of lag instead of 5.8 s. The full scenario still fails, with 12.0 s on 25.8 busy cores, against
+8.9 and 17.9 s before. That run also had a second alert for one intrusion, which `GET /alerts` never returned. Neither was traced, and no test shows them.

@@ -23,4 +23,4 @@ J4, the design limit, needs more than this host, since a quarter of it already d
 
 The late cameras are those that have just returned. One of them had no acknowledgement for 18 s and then caught up, while the median lag was 1.3 s. By the code, a camera's segments wait
 for its session setup, and setups get at most half of the encoder slots. 160 setups of 50 ms on two slots take 4 s on dedicated cores, and longer on shared ones. The second run shows
-that a saturated host is not the whole cause. No fix was tried. Letting setups use slots that no segment needs is the first candidate.
+that a saturated host is not the whole cause. Setups now [use idle slots](bug-reconnect-storm-lag.md), which was not enough for the full scenario.

@@ -58,3 +58,4 @@ Not done: CI's scenarios still have 24 light cameras, the audit checks no more p
   of the burst, which cost four times its quantum. The promise is for other cameras. The frames that share a segment with their camera's own burst, at most 1.5 s of them, are no longer judged.
 - **The end of the observation (J39).** None of seeds 3005 to 3024 failed on this host, where bursting cameras were up to 18 s behind. With `cost_scale: 3.3`, one of three had the `silent_hole`
   of video that was still queued when the observer stopped, 20 s after the run. The observer now waits up to 40 s, and the scenario keeps video as long. No limit of a promise changed, and more video is verified.
+  At that cost scale, the seed that had failed (3005) and two others now pass.
