@@ -13,3 +13,7 @@ equally between setups and segments, so the limit protected nothing.
 
 **Partly fixed.** On an idle host, one run each at `ff2432b`: 800 cameras on four nodes now pass, with 4.8 s of lag instead of 5.8 s. The full scenario still fails, with 12.0 s on 25.8 busy cores, against
 8.9 and 17.9 s before. That run also had a second alert for one intrusion, which `GET /alerts` never returned. Neither was traced, and no test shows them.
+
+**Traced.** A further idle-host run at `8b1c911` (seed 4101) had 17.9 s of lag. Its per-second samples show 29.8 to 31.8 of 32 cores busy before the storm, and 30.3 or more in every second from the second
+after the cameras' return to the end. Capture nodes got 12 to 15 cores for their 20 encoder slots, and 5 to 7.8 of those went to encoding, of which 5 only keep up with the cameras. The backlog therefore could not shrink.
+The host is too small for this scenario, and 800 cameras are the largest size that passed. The second alert was a [bug of its own](bug-resent-frame-alerts-twice.md).

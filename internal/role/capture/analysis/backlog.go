@@ -120,10 +120,14 @@ func (l *Lane) closeBacklog() {
 	l.pool.backlogs = slices.DeleteFunc(l.pool.backlogs, func(other *backlog) bool { return other == b })
 }
 
+// insertSample replaces a sample of the same frame: the late result of an abandoned request follows its deferral.
 func (b *backlog) insertSample(sample *backlogSample) {
-	index, _ := slices.BinarySearchFunc(b.samples, sample.frame.time, func(other *backlogSample, target clock.Time) int {
+	index, isFound := slices.BinarySearchFunc(b.samples, sample.frame.time, func(other *backlogSample, target clock.Time) int {
 		return cmp.Compare(other.frame.time, target)
 	})
+	if isFound {
+		b.removeSample(index)
+	}
 	b.samples = slices.Insert(b.samples, index, sample)
 }
 

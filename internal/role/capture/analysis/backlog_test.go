@@ -137,6 +137,11 @@ func TestBacklogWaitsWhileDetectorIsSaturatedAndExpires(t *testing.T) {
 
 // Results of current frames and of the backlog arrive at random points of further bursts.
 func TestRandomBurstsGiveEachIntrusionOneAlert(t *testing.T) {
+	checkRandomBursts(t, func(*burstLane, *rand.Rand) {})
+}
+
+// checkRandomBursts calls injectFault before and after each burst.
+func checkRandomBursts(t *testing.T, injectFault func(*burstLane, *rand.Rand)) {
 	clocktest.Run(t, func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			const intrusionCount = 5
@@ -149,7 +154,9 @@ func TestRandomBurstsGiveEachIntrusionOneAlert(t *testing.T) {
 			lane, maxLength := openBurstLane(spec), 2+random.IntN(40)
 			for frames += "."; frames != ""; {
 				length := min(1+random.IntN(maxLength), len(frames))
+				injectFault(lane, random)
 				lane.offerFrames(frames[:length])
+				injectFault(lane, random)
 				lane.answerSomeRequests(t, random.IntN(2*maxLength))
 				frames = frames[length:]
 			}
@@ -159,6 +166,38 @@ func TestRandomBurstsGiveEachIntrusionOneAlert(t *testing.T) {
 			// A current frame after 5.5 s without one alerts at once, with a link.
 			events = slices.DeleteFunc(events, func(event cluster.Event) bool { return event.Alert.PossiblySameAs != "" })
 			require.LessOrEqual(t, len(events), intrusionCount, "seed %d", seed)
+		}
+	})
+}
+
+// timeOutRequest makes the lane resend its newest frame. The result of the request in flight still arrives.
+func (l *burstLane) timeOutRequest() {
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	if l.inFlight != nil {
+		l.abandonRequest(skipDetectorTimeout, time.Now())
+		l.pool.dispatchFrames(time.Now())
+	}
+}
+
+func TestFrameThatIsAnalyzedTwiceKeepsItsAlertsObject(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		lane := openBurstLane(cluster.CameraSpec{Detector: cluster.DetectorSynthetic})
+		lane.offerFrames("A")
+		lane.timeOutRequest()
+		lane.answerRequests(t)
+		require.Equal(t, []clock.Time{lane.captureTime, lane.captureTime}, lane.requestedAt)
+		lane.offerFrames("A")
+		lane.answerRequests(t)
+		require.Equal(t, lane.captureTime, lane.makeAlertReport().Alerts[0].Stay.Last.Time)
+	})
+}
+
+// A frame can have a late result, the result of its resend, and an entry in the backlog.
+func TestRandomTimeoutsInBurstsGiveEachIntrusionOneAlert(t *testing.T) {
+	checkRandomBursts(t, func(lane *burstLane, random *rand.Rand) {
+		if random.IntN(2) == 0 {
+			lane.timeOutRequest()
 		}
 	})
 }

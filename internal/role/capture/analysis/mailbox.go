@@ -27,7 +27,7 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 	}
 	reason := [...]string{betweenSamples: detector.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
 	if decision == sampled {
-		if l.due && now.Sub(l.sampledAt) < maxBurstInterval {
+		if l.due && now.Sub(l.sampledAt) < maxBurstInterval && !l.hasTracked(l.mailbox) {
 			l.deferSample(l.mailbox, now)
 		}
 		l.sampledAt = now
@@ -90,6 +90,12 @@ func (l *Lane) abandonRequest(reason string, now time.Time) {
 	l.pool.scheduler.Expedite(l.camera.ID)
 }
 
+// hasTracked is true for a resent frame whose abandoned request has had a late result. A tracker must see each capture
+// time once, because it takes a stay that begins in its latest frame for a new one.
+func (l *Lane) hasTracked(frame analysisFrame) bool {
+	return frame.time == l.tracker.GetObservedInterval().End
+}
+
 // receiveResult also uses the late result of an abandoned request, unless a newer one has arrived.
 func (l *Lane) receiveResult(from *connection, answered *request, result detector.FrameResult, now time.Time) {
 	if result.Error != "" {
@@ -112,7 +118,7 @@ func (l *Lane) receiveResult(from *connection, answered *request, result detecto
 		}
 		return failed.hasError || failed == from
 	})
-	if l.pool == from.pool && answered.header.ID > l.lastResultID {
+	if l.pool == from.pool && answered.header.ID > l.lastResultID && !l.hasTracked(answered.frame) {
 		l.lastResultID = answered.header.ID
 		l.modelResult.addResult(answered.frame.time, result.Detections)
 		l.applyDetections(answered.frame, result.Detections)
