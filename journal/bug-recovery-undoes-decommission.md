@@ -8,3 +8,7 @@ lost with their gateways, and after `recover-quorum` on the first, the detect no
 **Fix.** A capture node's view also has every node that is removed or decommissioning. The first version omitted record and control nodes, and
 decommissions in progress. **Cost:** one entry for each, for 30 days.
 **Tests:** `TestCaptureViewReturnsALostDecommission`, `TestCaptureViewReturnsTheLostDecommissionOfAnyRole`.
+
+**Drains.** The operator's drain or undrain of a capture node was in no capture view but that node's own, as the control developer, a model, found by reading. It was
+lost if that node stayed down for an hour after the recovery. A capture view now has each capture node whose state an admin has set. **Cost:** after a rolling upgrade that is every
+capture node. **Test:** `TestCaptureViewReturnsTheLostDrainOrUndrainOfAnotherCaptureNode`.

@@ -14,3 +14,8 @@ its events counts too, since a leader of 62b128f does not record the difference.
 
 **Tests.** `TestEventsOfARemovedNodeAreReadAndCopiedFromItsPartner`, `TestFirstCopyNeedsEveryMachineOnceARecordNodeIsRemoved` and
 `TestRemovedRecordNodeStaysRegisteredUntilTheEventGroupExists`. The tester's script then missed 0 of 15 alerts.
+
+**Open** as `upgrade-after-decommission`: the upgrade tester, a model, met that cost in a plain rolling upgrade after a clean decommission. Gap lists read events, so they fail too.
+The earlier quorum is the failed attempt: it lost the alerts above. The registry cannot select between the two. A node that was decommissioned and then stopped has the same entry as
+one that failed, was decommissioned, and later ran with empty disks. Record nodes of 62b128f cannot report that each of their events has a second copy.
+`TestEventsAreListedDuringAnUpgradeAfterADecommissionWhileOneMachineIsDown` is expected to fail.

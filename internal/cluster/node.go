@@ -53,6 +53,9 @@ type Node struct {
 	// DeclaredDeadSince is the DownSince of the outage during which an admin decommissioned the node.
 	DeclaredDeadSince clock.Time `cbor:"DeclaredDeadSince,omitempty"`
 	Revision          int64      `cbor:"Revision"` // increases with every change
+	// IsAbsentSinceRestore marks a node that a restored state has from a backup or a view, until the node registers.
+	// After a trial restore it belongs to the production cluster.
+	IsAbsentSinceRestore bool `cbor:"IsAbsentSinceRestore,omitempty"`
 	// StateRevision is to State what Camera.DeclaredRevision is to a camera. Use GetStateRevision.
 	StateRevision int64 `cbor:"StateRevision,omitempty"`
 }

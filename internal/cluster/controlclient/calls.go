@@ -39,8 +39,14 @@ func (c *Client) FetchCameras(ctx context.Context, ids []string) ([]cluster.Came
 
 // FetchNodes reads every node of the cluster linearizably, including removed ones.
 func (c *Client) FetchNodes(ctx context.Context) ([]cluster.Node, error) {
+	nodes, _, err := c.FetchNodesAndListedRevision(ctx)
+	return nodes, err
+}
+
+// FetchNodesAndListedRevision is FetchNodes that also returns Response.ListedRevision.
+func (c *Client) FetchNodesAndListedRevision(ctx context.Context) ([]cluster.Node, int64, error) {
 	response, err := c.call(ctx, Request{FetchNodes: true})
-	return response.Nodes, err
+	return response.Nodes, response.ListedRevision, err
 }
 
 // GetStatus returns the leader's summary of the cluster.

@@ -92,6 +92,9 @@ type Response struct {
 	// IsMerged means that a MergeRecord may have changed the state.
 	IsMerged     bool             `cbor:"IsMerged,omitempty"`
 	AccessCopies AccessCopyCounts `cbor:"AccessCopies,omitzero"`
+	// ListedRevision answers FetchNodes. It is the revision of the latest change of the retention or of the listed cameras,
+	// holds and losses, some of which control makes without a gateway. An earlier release omits it.
+	ListedRevision int64 `cbor:"ListedRevision,omitempty"`
 }
 
 // FetchCamerasRequest reads cameras by ID.

@@ -42,7 +42,7 @@ func (c *Checker) collectConfirmation() bool {
 		case answer.Revision == 0 && answer.role == cluster.RoleRecord:
 			leaderlessCount++
 		case answer.Revision == 0:
-		case answer.Revision <= c.control.GetRevision(), answer.Digest == "" && !c.hasOtherGatewayRun(answer.summary):
+		case answer.Revision <= c.control.GetRevision(), answer.Digest == "" && !c.mayLackListedChange(answer.summary):
 			return true
 		case answer.Digest != "":
 			return answer.Digest == c.computeDigest(c.control)

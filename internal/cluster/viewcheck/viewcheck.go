@@ -32,6 +32,8 @@ const (
 type summary struct {
 	Revision    int64    `cbor:"Revision"`
 	RecordNodes []string `cbor:"RecordNodes"`
+	// ListedRevision is that of controlclient.Response.
+	ListedRevision int64 `cbor:"ListedRevision,omitempty"`
 	// Gateways are those that are up, except the caller. Users can change nothing without one.
 	Gateways []string `cbor:"Gateways"`
 	// StoppedGateways has the DownSince of the others, which are down or removed.
@@ -51,14 +53,16 @@ func Serve(server *rpc.Server, control *controlclient.Client, computeDigest Dige
 		}
 		ctx, cancel := context.WithTimeout(ctx, LeaderTimeout)
 		defer cancel()
-		nodes, err := control.FetchNodes(ctx)
+		nodes, listedRevision, err := control.FetchNodesAndListedRevision(ctx)
 		if err == nil {
 			err = control.SyncView(ctx)
 		}
 		if err != nil {
 			return summary{}, nil //nolint:nilerr // The zero summary reports it.
 		}
-		current := summary{Revision: control.GetRevision(), StoppedGateways: map[string]clock.Time{}}
+		current := summary{
+			Revision: control.GetRevision(), ListedRevision: listedRevision, StoppedGateways: map[string]clock.Time{},
+		}
 		for _, node := range nodes {
 			switch {
 			case node.Role == cluster.RoleRecord:
@@ -111,7 +115,7 @@ func (c *Checker) Run(ctx context.Context) {
 		}
 		if reported.Digest != "" && reported.Digest == c.computeDigest(c.control) {
 			c.revision.Store(0)
-		} else if reported.Digest != "" || c.hasOtherGatewayRun(reported) {
+		} else if reported.Digest != "" || c.mayLackListedChange(reported) {
 			c.revision.Store(reported.Revision)
 		}
 		for _, name := range reported.RecordNodes {
@@ -121,6 +125,11 @@ func (c *Checker) Run(ctx context.Context) {
 		}
 		reported = c.pollPeers(ctx)
 	}
+}
+
+// mayLackListedChange judges the summary of a record node, which has no Digest.
+func (c *Checker) mayLackListedChange(reported summary) bool {
+	return reported.ListedRevision > c.control.GetRevision() || c.hasOtherGatewayRun(reported)
 }
 
 // hasOtherGatewayRun reports whether another gateway was up at any time between the view's revision and reported's.

@@ -37,13 +37,14 @@ func (s *server) announceLeader(ctx context.Context, replica *replica) {
 	group.Wait()
 }
 
-// listAnnouncementRecipients returns none in a trial restore, whose state has the addresses of the production nodes.
+// listAnnouncementRecipients omits the nodes that may be those of production, whose addresses a trial restore has. A copy
+// of a record node clears MayBeTrialRestore, so each node must also have registered since the restore.
 func (s *state) listAnnouncementRecipients() (recipients []cluster.Node) {
 	if s.header.Settings.MayBeTrialRestore {
 		return nil
 	}
 	for _, node := range s.nodes {
-		if node.DownSince != 0 && node.Role != cluster.RoleControl && !node.IsDeclaredDead() {
+		if node.DownSince != 0 && node.Role != cluster.RoleControl && !node.IsDeclaredDead() && !node.IsAbsentSinceRestore {
 			recipients = append(recipients, node)
 		}
 	}

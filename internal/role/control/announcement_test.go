@@ -22,3 +22,26 @@ func TestTrialRestoreAnnouncesItsLeaderToNoNode(t *testing.T) {
 		require.Empty(t, h.listAnnouncementRecipients())
 	})
 }
+
+// The trial has a copy of record-0, and the other nodes of the backup still run in production.
+func TestRestoreAnnouncesItsLeaderOnlyToNodesThatHaveRegisteredSince(t *testing.T) {
+	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
+		record := h.buildRecord("record-0")
+		clear(h.running)
+		h.restoreBackup(h.clone())
+		h.startNode("record-0", cluster.RoleRecord)
+		h.advanceTime(time.Second)
+		h.mergeRecord("record-0", record)
+		h.finishRestore()
+		h.advanceTime(time.Minute)
+		require.NotZero(t, h.nodes["capture-0"].DownSince)
+		require.Empty(t, h.listAnnouncementRecipients())
+
+		h.startNode("capture-0", cluster.RoleCapture)
+		h.advanceTime(time.Second)
+		delete(h.running, "capture-0")
+		h.electLeader(h.clone())
+		h.advanceTime(time.Minute)
+		require.Equal(t, []cluster.Node{h.nodes["capture-0"]}, h.listAnnouncementRecipients())
+	})
+}

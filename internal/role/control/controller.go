@@ -113,6 +113,9 @@ func (c *controller) takeEntries() ([]consensus.Entry, error) {
 func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	camera.DeclaredRevision = camera.GetDeclaredRevision()
 	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
+	if hasListedChange(c.cameras[camera.ID], &camera) {
+		c.header.ListedRevision = camera.Revision
+	}
 	requestSourceSeal(&camera, c.cameras[camera.ID])
 	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
 	c.planner.SetCamera(&camera)
@@ -123,8 +126,16 @@ func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	return &camera
 }
 
+// hasListedChange reports whether gateways list camera differently from stored, which may be nil, apart from live state.
+func hasListedChange(stored, camera *cluster.Camera) bool {
+	return stored == nil || stored.DeclaredRevision != camera.DeclaredRevision || !slices.Equal(stored.Losses, camera.Losses) ||
+		!slices.EqualFunc(stored.Holds, camera.Holds, func(a, b cluster.Hold) bool {
+			return a.ID == b.ID && a.IsPending == b.IsPending
+		})
+}
+
 func (c *controller) deleteCamera(id string) {
-	c.markChanged(cameraPrefix + id)
+	c.header.ListedRevision = c.markChanged(cameraPrefix + id)
 	c.load.ReplaceCamera(c.cameras[id], nil)
 	c.updatePages(c.cameras[id], nil)
 	delete(c.cameras, id)

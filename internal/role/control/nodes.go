@@ -19,6 +19,7 @@ func (c *controller) reconcileNodes() {
 			node.Name, node.Role, node.Machine = name, registration.Role, registration.Machine
 			node.Domain, node.FormatVersion = registration.Domain, registration.FormatVersion
 			node.Address, node.Capacity, node.Settings = registration.Address, registration.Capacity, registration.Settings
+			node.IsAbsentSinceRestore = false
 		}
 		if !exists {
 			node.State, node.JoinedAt = cluster.NodeActive, c.getNextJoinTime()

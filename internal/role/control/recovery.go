@@ -116,6 +116,7 @@ func (c *controller) recoverNode(recovered cluster.Node) {
 	if !exists || stored.Revision < recovered.Revision {
 		merged = recovered
 	}
+	merged.IsAbsentSinceRestore = stored.IsAbsentSinceRestore || !exists && c.header.Restore.Generation != 0
 	if exists {
 		newer := stored
 		// The end of a decommission has the StateRevision of its start.

@@ -51,6 +51,7 @@ func (c *controller) executeRead(request *controlclient.Request, response *contr
 	case request.FetchRevision:
 	case request.FetchNodes:
 		response.Nodes = c.listNodes()
+		response.ListedRevision = max(c.header.ListedRevision, c.header.Settings.RetentionRevision)
 	case request.FetchRepairTargets:
 		response.RepairTargets = c.listRepairTargets()
 	case request.GetStatus:

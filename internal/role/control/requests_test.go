@@ -94,3 +94,25 @@ func TestEventGroupWaitsForAnOutdatedNodeThatIsDown(t *testing.T) {
 		require.Contains(t, h.documents, eventGroupID)
 	})
 }
+
+func TestListedRevisionAdvancesOnlyWithWhatGatewaysList(t *testing.T) {
+	runHarness(t, 2, 2, 1, func(t *testing.T, h *harness) {
+		requireAdvance := func(expected bool, change func(*cluster.Camera)) {
+			t.Helper()
+			h.advanceTime(tickInterval)
+			revision, camera := h.header.Revision, *h.cameras["0"]
+			change(&camera)
+			h.storeCamera(camera)
+			var response controlclient.Response
+			h.executeRead(&controlclient.Request{FetchNodes: true}, &response)
+			require.Equal(t, expected, response.ListedRevision > revision)
+		}
+		requireAdvance(false, func(camera *cluster.Camera) { camera.LastEpoch++ })
+		requireAdvance(true, func(camera *cluster.Camera) { camera.Holds = []cluster.Hold{{ID: "a", IsPending: true}} })
+		requireAdvance(true, func(camera *cluster.Camera) { camera.Holds = []cluster.Hold{{ID: "a"}} })
+		requireAdvance(false, func(camera *cluster.Camera) {
+			camera.Holds = []cluster.Hold{{ID: "a", Stored: clock.Interval{End: 1}}}
+		})
+		requireAdvance(true, func(camera *cluster.Camera) { camera.Losses = []cluster.Loss{{DetectedAt: 1}} })
+	})
+}

@@ -47,6 +47,8 @@ type header struct {
 	// RecoveredRevision is, while IsRecoveryUnmerged, the last revision of the log from which the quorum was recovered.
 	RecoveredRevision int64          `cbor:"RecoveredRevision,omitempty"`
 	LostMembership    lostMembership `cbor:"LostMembership,omitzero"`
+	// ListedRevision is that of the latest change for which hasListedChange is true.
+	ListedRevision int64 `cbor:"ListedRevision,omitempty"`
 	// LostRanges keeps the entries of Skipped at which transactions may have been lost, because a record node can return
 	// after any number of elections.
 	LostRanges []revisionRange `cbor:"LostRanges,omitempty"`

@@ -202,9 +202,10 @@ func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, top
 		}
 	}
 	if w.role == cluster.RoleCapture {
-		// Its view returns these decommissions to an outdated state, since the gateways can be lost with the control machines.
+		// Its view returns these decommissions, drains and undrains to an outdated state, since the gateways can be lost with
+		// the control machines. Active record and detect nodes are in the subsets.
 		for name, node := range current.nodes {
-			if node.IsLeaving() {
+			if node.IsLeaving() || node.Role == cluster.RoleCapture && node.StateRevision > 0 {
 				needed[name] = node
 			}
 		}

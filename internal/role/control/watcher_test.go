@@ -59,3 +59,31 @@ func TestCaptureViewReturnsTheLostDecommissionOfAnyRole(t *testing.T) {
 		}
 	}
 }
+
+// The node itself is down during the recovery, so only another capture node can return its state.
+func TestCaptureViewReturnsTheLostDrainOrUndrainOfAnotherCaptureNode(t *testing.T) {
+	for _, states := range [][2]cluster.NodeState{
+		{cluster.NodeDraining, cluster.NodeActive}, {cluster.NodeRemoved, cluster.NodeActive},
+		{cluster.NodeActive, cluster.NodeDraining},
+	} {
+		t.Run(string(states[0])+"/"+string(states[1]), func(t *testing.T) {
+			runHarness(t, 2, 2, 0, func(t *testing.T, h *harness) {
+				delete(h.running, "capture-1")
+				h.advanceTime(time.Minute)
+				h.changeNodeState("capture-1", states[0])
+				h.advanceTime(time.Second)
+				image := h.clone()
+				h.changeNodeState("capture-1", states[1])
+				view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
+					buildUpdate(&h.state, h.getLayout().Topology, nil)
+
+				h.electSoleLeader(image, Config{})
+				h.advanceTime(time.Second)
+				require.Nil(t, h.recoverObjects(&controlclient.RecoverRequest{
+					LostAfter: h.header.Skipped[len(h.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
+				}, false))
+				require.Equal(t, states[1], h.nodes["capture-1"].State)
+			})
+		})
+	}
+}

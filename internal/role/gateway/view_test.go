@@ -208,6 +208,53 @@ func TestCutOffGatewayListsOnlyIfItHasSeenTheOtherGatewayStop(t *testing.T) {
 	}
 }
 
+func TestSoleGatewayThatIsCutOffOmitsNoNewLoss(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	_, recorder := f.control.Connect(t, "record-3", cluster.RoleRecord, controlclient.Options{})
+	require.NoError(t, f.control.Admin.Decommission(t.Context(), "admin")) // It is a gateway too.
+	waitUntil(t, "gateway-0 is the only gateway", func() bool {
+		node, _ := f.server.control.GetNode("admin")
+		return node.State == cluster.NodeRemoved
+	})
+	camera, _ := f.server.control.GetCamera("a")
+	f.blockTraffic("control-0")
+	defer f.blockTraffic()
+	f.control.Connect(t, "detect-9", cluster.RoleDetect, controlclient.Options{}) // It increases the revision.
+	f.waitForStatus("/losses", http.StatusOK)
+
+	interval := clock.Interval{Start: camera.AdmittedAt, End: camera.AdmittedAt + 1}
+	camera.Losses = []cluster.Loss{{Interval: interval, Cause: cluster.CauseDataLost}}
+	record := recorder.GetRecord() // A record from a lost revision returns its losses to the state.
+	record.Revision, record.Cameras = record.Revision+1e9, []*cluster.Camera{&camera}
+	require.NoError(t, recorder.MergeRecord(t.Context(), record))
+	require.Equal(t, http.StatusServiceUnavailable, f.get("/losses").status)
+}
+
+func TestCutOffGatewayServesNoOutdatedCameraBeforeItDetectsTheCut(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "")
+	isolated := f.startGateway(t, "gateway-1")
+	defer isolated.blockTraffic()
+	var status, attemptCount int
+	waitUntil(t, "a request ends before the gateway has lost the leader", func() bool {
+		isolated.blockTraffic()
+		if isolated.server.syncView() != nil {
+			return false
+		}
+		isolated.blockTraffic("control-0")
+		attemptCount++
+		f.putCamera("a", "site-"+strconv.Itoa(attemptCount))
+		status = isolated.get("/cameras/a").status
+		return isolated.server.control.IsConnected()
+	})
+	knownbug.ExpectFailure(t, "cut-off-gateway-lists", func(t knownbug.T) {
+		require.Equal(t, http.StatusServiceUnavailable, status)
+	})
+}
+
 // cutOffRoom adds a gateway and as many record nodes as the fixture has, and separates them from the others.
 func (f *fixture) cutOffRoom(t *testing.T) *testGateway {
 	others := []string{"control-0", "gateway-0", "record-0", "record-1", "record-2"}
