@@ -65,3 +65,7 @@ of the earlier GOP, so the hole was silent. A repeated order count now counts as
 
 **A discard that leaves whole seconds of a long first GOP** (266 frames less 16), found by the same model, is taken for a pause: `TestDiscardInALongFirstGOPIsAGap` is expected to fail. Its frames and
 timestamps equal those of a pause in a GOP of 250. Without that rule such a pause would lose up to 10 s of a common GOP length to list a hole in a rare one, so it stays.
+
+**Failed attempt: keeping the frames of a complete GOP.** A GOP with the usual number of received frames was taken for a pause unless `idr_pic_id` broke. `TestPauseOfWholeGOPsCostsNoFrame` then held,
+but four tests of discards failed, among them `TestDiscardOfWholeGOPsIsAGap`: undecodable pictures were listed as video without a gap. Both inputs have the same headers and timestamps,
+so only a decoder could satisfy both tests. It was not kept. `TestPauseOfAnyLengthCostsNoFrame` has its pause at frame 140 again, in a longer clip.

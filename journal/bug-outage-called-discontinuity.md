@@ -4,6 +4,10 @@
 
 **Cause,** from reading. A node takes a refusal for a session limit while another node may have the session, even if that node reports the camera as offline.
 
-**Open,** under `camera-fault-blamed-on-cluster`. No fix was tried.
+**Fix.** After a planned move, a refusal is the camera's if the former owner reported it as unreachable at the move and neither node has had video since.
 
-**Test.** `TestOutageKeepsItsCauseAcrossADrain` is expected to fail with the drain, and passes without it.
+**A first attempt** had only that rule, and its test failed in some runs: the former owner can stop before the first poll. A log that ended over 3 s before the move is then the evidence.
+
+**Cost.** If a drained node was alone in not reaching a camera that still holds its only session, the successor's wait is blamed on the camera too.
+
+**Test.** `TestOutageKeepsItsCauseAcrossADrain`. In the tester's script, no camera had a wrong cause in two drains.

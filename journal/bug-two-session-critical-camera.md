@@ -1,4 +1,4 @@
-# A critical camera with two sessions in total gets only one of its streams (open)
+# A critical camera with two sessions in total gets only one of its streams
 
 **Found by** the upgrade tester, a model, on real processes, with a proxy that answers a camera's third SETUP with 453. After admission or a reboot, 1 to 4 of 24 cameras
 had two main sessions and no alerts, and 2 to 5 had two substream sessions and no recording. Neither changed in 28 s. `050efbe` has the bug too. With normal
@@ -7,6 +7,18 @@ priority or three sessions, all 24 worked.
 **Cause.** The owner and the standby each dial both streams, and the first two sessions win. A standby closes only its substream session, and only for the owner's
 substream. Nothing frees a session of one stream for the other.
 
-**No fix was tried yet.**
+**Fix.** Sessions have an order: the owner's main stream, its substream, the standby's. The schedule of the standby's substream yield now serves three more cases.
 
-**Test:** `TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams`, expected to fail as `two-session-critical-camera`. Its proxy decides the race, once for each stream.
+- Both nodes are refused the main stream: the standby closes its substream.
+- The owner records but is refused the substream, and so is the standby: the standby closes its main stream. An error such as 404 does not count, so a wrong `sub_url` costs no redundancy.
+- The owner has been refused the main stream for 3 s: it closes its own substream. This covers one session in total, at any priority.
+
+**First attempts.** With one session, the two nodes passed the substream to each other, and 1 of 24 cameras was not recorded after 28 s. The standby now does not dial the substream
+while the owner lacks only the main stream. A session that waited for its first keyframe still counted as refused, which by reading would have closed healthy sessions after a reboot.
+
+**Runs.** With two sessions, 24 of 24 cameras recorded and alerted after admission and after a reboot. With one, all recorded.
+
+**Cost.** If the refusal has another cause, such as another client, the yielded stream is interrupted four times in the first hour, for 1.2 s and up to a keyframe.
+
+**Tests:** `TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams`, `TestOwnerYieldsTheLastSessionToItsMainStream`, `TestStandbyLeavesTheLastSessionToTheMainStream`
+and `TestSessionThatWaitsForItsKeyframeIsNotRefused`.

@@ -231,11 +231,7 @@ func TestOutageKeepsItsCauseAcrossADrain(t *testing.T) {
 			isDiscontinuity := slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
 				return event.Gap.Cause == cluster.CauseDiscontinuity
 			})
-			if !isDrained {
-				require.False(t, isDiscontinuity)
-				return
-			}
-			knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) { require.False(t, isDiscontinuity) })
+			require.False(t, isDiscontinuity)
 		})
 	}
 }

@@ -29,7 +29,7 @@ func (p *pipeline) useConfiguredCredentials() {
 
 // dialCamera connects with the credentials in use, and with the pending ones if the camera rejects those.
 func (p *pipeline) dialCamera(ctx context.Context, client *rtsp.Client) (*rtsp.Session, error) {
-	if remaining := p.substreamYield.getRemainingTime(); remaining > 0 {
+	if remaining := max(p.substreamYield.getRemainingTime(), p.mainStreamYield.getRemainingTime()); remaining > 0 {
 		concurrency.Sleep(ctx, remaining)
 	}
 	for {

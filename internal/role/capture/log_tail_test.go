@@ -45,25 +45,57 @@ func TestLastFramesThatOnlyTheStandbyHasAreReportedAndStored(t *testing.T) {
 	})
 }
 
+// failCriticalCamera stops a camera without RTCP for 15 s, standbyLead later in the standby's session than in the owner's,
+// whose packets take ownerDelay longer. It reports whether the standby's last frames were always unstored or imported.
+func failCriticalCamera(t *testing.T, ownerDelay, standbyLead time.Duration) (isReportedOrStored bool) {
+	c := startTestCluster(t, cluster.PriorityCritical, cameraModel{kind: ordinaryCamera, gopLength: 25, omitsReports: true})
+	owner, standby := c.startCapture("capture-0"), c.startCapture("capture-1")
+	owner.receiveDelay.Store(int64(ownerDelay))
+	c.assignCamera("capture-0", "capture-1")
+	time.Sleep(15300 * time.Millisecond)
+	owner.isStalled.Store(true)
+	time.Sleep(standbyLead)
+	standby.isStalled.Store(true)
+	importCount := &standby.getPipeline(testCameraID).counters.importedSegments
+	isReportedOrStored = true
+	for range 30 {
+		time.Sleep(500 * time.Millisecond)
+		isReportedOrStored = isReportedOrStored && (len(standby.listUnstoredIntervals()) > 0 || importCount.Load() > 0)
+	}
+	require.Empty(t, standby.listUnstoredIntervals())
+	owner.isStalled.Store(false)
+	standby.isStalled.Store(false)
+	time.Sleep(30 * time.Second)
+	require.NotZero(t, importCount.Load(), "the log lacked frames of the standby")
+	c.requireValidLog()
+	return isReportedOrStored
+}
+
 // Without RTCP, the standby's last frames are within their time error of the log's end.
 func TestLastFramesOfTheStandbyWithinTheirTimeErrorAreReportedOrStored(t *testing.T) {
+	for _, standbyLead := range []time.Duration{120 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond} {
+		clocktest.Run(t, func(t *testing.T) { require.True(t, failCriticalCamera(t, 0, standbyLead), standbyLead) })
+	}
+}
+
+func TestLastFramesOfTheStandbyOfADelayedOwnerAreReportedOrStored(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		isReportedOrStored := failCriticalCamera(t, 300*time.Millisecond, 0)
+		knownbug.ExpectFailure(t, "export-omits-standby-frames", func(t knownbug.T) { require.True(t, isReportedOrStored) })
+	})
+}
+
+// The standby's packets take longer, so its copy of the log's last frame has a later time.
+func TestOutageOfBothSessionsAtOnceLeavesNoUnstoredVideo(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c := startTestCluster(t, cluster.PriorityCritical, cameraModel{kind: ordinaryCamera, gopLength: 25, omitsReports: true})
 		owner, standby := c.startCapture("capture-0"), c.startCapture("capture-1")
+		standby.receiveDelay.Store(int64(200 * time.Millisecond))
 		c.assignCamera("capture-0", "capture-1")
 		time.Sleep(15300 * time.Millisecond)
 		owner.isStalled.Store(true)
-		time.Sleep(300 * time.Millisecond)
 		standby.isStalled.Store(true)
-		time.Sleep(15 * time.Second)
-		importCount := &standby.getPipeline(testCameraID).counters.importedSegments
-		isReportedOrStored := len(standby.listUnstoredIntervals()) > 0 || importCount.Load() > 0
-		owner.isStalled.Store(false)
-		standby.isStalled.Store(false)
-		time.Sleep(30 * time.Second)
-		require.NotZero(t, importCount.Load(), "the log lacked frames of the standby")
-		knownbug.ExpectFailure(t, "export-omits-standby-frames", func(t knownbug.T) {
-			require.True(t, isReportedOrStored, "the frames are neither reported as unstored nor imported during the outage")
-		})
+		time.Sleep(6 * time.Second)
+		require.Empty(t, standby.listUnstoredIntervals())
 	})
 }

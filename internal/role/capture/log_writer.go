@@ -243,7 +243,7 @@ func (w *logWriter) appendPart(ctx context.Context, held *heldSegment, from int,
 	}
 	if !isProved && w.last == nil && w.logEnd.time != 0 { // The predecessor could not announce this gap.
 		gap := w.gaps.explainTakeoverGap(clock.Interval{Start: w.logEnd.time, End: held.frames[from].Latest},
-			w.getTakeoverCause(), w.writerSilentAt.load() > w.logEnd.time)
+			w.getTakeoverCause(), w.writerSilentAt.load() > w.logEnd.time || w.hasLogEndedBeforeMove(w.logEnd.time))
 		// A predecessor that reached the camera lost it only because this node had the session, and has not failed.
 		if cause := w.writerRefusalCause.Load(); cause != nil && w.camera.Load().LastMove.Reason == cluster.MoveReceiveLate &&
 			(gap.Cause == cluster.CauseCaptureFailover || isConnectivityCause(gap.Cause) && !isConnectivityCause(*cause)) {

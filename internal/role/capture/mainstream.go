@@ -66,6 +66,10 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 	if ctx.Err() != nil {
 		return false
 	}
+	if errors.Is(err, errMainStreamYielded) {
+		m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: errMainStreamYielded.Error()})
+		return false
+	}
 	return m.recordFailure(err, isResuming)
 }
 
@@ -79,7 +83,7 @@ func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminen
 	}
 	// Another node's session takes a moment to close, and until then a refusal is not the camera's fault.
 	isAfterMove := m.isOwner() && now.Sub(move.Time) < stallThreshold
-	if isRefused && now.Sub(m.refusedSince) < stallThreshold &&
+	if isRefused && now.Sub(m.refusedSince) < stallThreshold && !m.hasInheritedOutage(move) &&
 		(rtsp.IsSessionLimit(err) || isAfterMove && move.ClosesFirst || m.mayOtherNodeHaveSession(err)) {
 		// An earlier fault of the camera has ended if another node has stored later video.
 		gap := m.gaps.getState()
@@ -88,12 +92,31 @@ func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminen
 		}
 		return isAfterMove
 	}
+	if isRefused && rtsp.MayBeSessionLimit(err) && now.Sub(m.refusedSince) >= stallThreshold {
+		m.ownerYield.setOwnerRefused(true)
+	}
 	m.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
 	// A stalled camera and a vanished one look alike until the next attempt.
 	if isResuming || rtsp.GetCause(err) != cluster.CauseCameraStalled {
 		m.gaps.publishCause()
 	}
 	return false
+}
+
+// hasInheritedOutage reports whether the former owner had lost the camera at the time of a planned move, and neither node
+// has had video since. It then has no session that could explain a refusal.
+func (m *mainStream) hasInheritedOutage(move cluster.Move) bool {
+	cause, silentAt := m.writerSilenceCause.Load(), m.writerSilentAt.load()
+	wasUnreachable := cause != nil && *cause == cluster.CauseCameraUnreachable && move.Time.Sub(silentAt) < silenceThreshold &&
+		max(m.writerWatermark.load(), m.lastArrival.load()) < silentAt
+	return m.isOwner() && move.Reason.IsPlanned() &&
+		(wasUnreachable || m.lastArrival.load() == 0 && m.hasLogEndedBeforeMove(m.acknowledgedUntil.load()))
+}
+
+// hasLogEndedBeforeMove is the only evidence of an outage if the predecessor of a planned move answered no poll.
+func (p *pipeline) hasLogEndedBeforeMove(logEnd clock.Time) bool {
+	move := p.camera.Load().LastMove
+	return move.Reason.IsPlanned() && p.writerWatermark.load() == 0 && logEnd != 0 && move.Time.Sub(logEnd) > stallThreshold
 }
 
 // isRefusedByCamera excludes a refused connection, which this node's own network can cause.
@@ -128,8 +151,12 @@ func (m *mainStream) runSession(ctx context.Context) error {
 	}
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		m.gate.waitIfOverdue()
+		if m.shouldYieldMainStream() {
+			return errMainStreamYielded
+		}
 		if sessionClock := m.client.GetSessionClock(); sessionClock != m.sessionClock {
 			m.isRefused.Store(false)
+			m.ownerYield.setOwnerRefused(false)
 			m.sessionClock, m.session = sessionClock, &rtspSession{}
 		}
 		if lossBefore != "" {

@@ -56,11 +56,17 @@ type pipeline struct {
 	mainClient        atomic.Pointer[rtsp.Client]
 	lane              atomic.Pointer[analysis.Lane] // nil without a substream
 	substreamError    atomic.Pointer[error]
+	substreamStart    atomicTime // of the latest session
+	subClient         atomic.Pointer[rtsp.Client]
 	substreamYield    substreamYield
-	isRefused         atomic.Bool  // see cluster.SessionReport
-	hasReachedCamera  atomic.Bool  // the last refusal came over an established connection
-	lastArrival       atomicTime   // of a main-stream frame
-	frameInterval     atomic.Int64 // its usual distance from the next, in nanoseconds
+	mainStreamYield   substreamYield // of a standby's main stream, for the owner's substream
+	ownerYield        substreamYield // of the owner's substream, for its own main stream
+	isRefused         atomic.Bool    // see cluster.SessionReport
+	hasReachedCamera  atomic.Bool    // the last refusal came over an established connection
+	lastArrival       atomicTime     // of a main-stream frame
+	frameInterval     atomic.Int64   // its usual distance from the next, in nanoseconds
+	// ownerLacksOnlyMain is true on a standby while the camera refuses the owner's main stream but not its substream.
+	ownerLacksOnlyMain atomic.Bool
 	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.
 	streamingSince   atomicTime
 	lastBackpressure atomicTime

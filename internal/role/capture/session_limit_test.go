@@ -21,10 +21,12 @@ import (
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
@@ -159,24 +161,30 @@ func (c *testCluster) startRTSPPipeline(name string) *pipeline {
 	return running
 }
 
+// startCluster returns a cluster whose camera is behind the limiter.
+func (l *sessionLimiter) startCluster(t *testing.T, priority cluster.Priority) *testCluster {
+	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
+	server, err := simulator.Start(simulator.Options{
+		Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}},
+	})
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	c := startTestCluster(t, priority, cameraModel{})
+	c.updateCamera(func(camera *cluster.Camera) {
+		camera.Spec.MainURL = l.startProxy(t, "main", server.ListCameras()[0].MainURL)
+		camera.Spec.SubURL = l.startProxy(t, "sub", server.ListCameras()[0].SubURL)
+		camera.Spec.Detector = cluster.DetectorSynthetic
+	})
+	return c
+}
+
 func TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams(t *testing.T) {
 	t.Parallel()
 	for _, firstStream := range []string{"main", "sub"} {
 		t.Run(firstStream, func(t *testing.T) {
 			t.Parallel()
-			stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-			server, err := simulator.Start(simulator.Options{
-				Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}},
-			})
-			require.NoError(t, err)
-			t.Cleanup(server.Close)
 			limiter := &sessionLimiter{firstStream: firstStream}
-			c := startTestCluster(t, cluster.PriorityCritical, cameraModel{})
-			c.updateCamera(func(camera *cluster.Camera) {
-				camera.Spec.MainURL = limiter.startProxy(t, "main", server.ListCameras()[0].MainURL)
-				camera.Spec.SubURL = limiter.startProxy(t, "sub", server.ListCameras()[0].SubURL)
-				camera.Spec.Detector = cluster.DetectorSynthetic
-			})
+			c := limiter.startCluster(t, cluster.PriorityCritical)
 			c.assignCamera("capture-0", "capture-1")
 			owner, standby := c.startRTSPPipeline("capture-0"), c.startRTSPPipeline("capture-1")
 			hasMainStream := func() bool { return owner.streamingSince.load() != 0 || standby.streamingSince.load() != 0 }
@@ -188,10 +196,60 @@ func TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams(t *testing.T) {
 			}
 			limiter.waitForRace()
 			waitUntil(t, "a node receives a stream", func() bool { return hasMainStream() || hasSubstream() })
-			knownbug.ExpectFailure(t, "two-session-critical-camera", func(t knownbug.T) {
-				require.Eventually(t, func() bool { return hasMainStream() && hasSubstream() }, 5*time.Second, tickInterval,
-					"both sessions stay on the %s stream", firstStream)
-			})
+			require.Eventually(t, func() bool { return hasMainStream() && hasSubstream() }, 5*time.Second, tickInterval,
+				"both sessions stay on the %s stream", firstStream)
 		})
 	}
+}
+
+func TestOwnerYieldsTheLastSessionToItsMainStream(t *testing.T) {
+	t.Parallel()
+	limiter := &sessionLimiter{firstStream: "sub", sessionCount: 1}
+	c := limiter.startCluster(t, cluster.PriorityNormal)
+	c.assignCamera("capture-0", "")
+	owner := c.startRTSPPipeline("capture-0")
+	limiter.waitForRace()
+	require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 30*time.Second, tickInterval)
+}
+
+func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
+	p := &pipeline{services: &services{env: nodetest.NewEnv(t, "standby", cluster.RoleCapture)}}
+	p.camera.Store(&cluster.Camera{Owner: "owner", Standby: "standby"})
+	p.substreamError.Store(new(io.EOF))
+	p.isRefused.Store(true)
+	p.hasReachedCamera.Store(true)
+	p.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true})
+	require.True(t, p.shouldPostponeSubstream())
+	p.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true, IsSubstreamRefused: true})
+	require.False(t, p.shouldPostponeSubstream(), "the standby's analysis would be the only one")
+	p.observeOwnerSubstream("owner", cluster.CameraStatus{})
+	require.False(t, p.shouldPostponeSubstream())
+}
+
+// Both streams of a camera that has rebooted keep the error of their last attempt until their first keyframe.
+func TestSessionThatWaitsForItsKeyframeIsNotRefused(t *testing.T) {
+	t.Parallel()
+	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
+	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}}})
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	p := &pipeline{services: &services{env: nodetest.NewEnv(t, "owner", cluster.RoleCapture)}}
+	p.substreamError.Store(new(io.EOF))
+	p.isRefused.Store(true)
+	p.hasReachedCamera.Store(true)
+	require.True(t, p.lacksMainSession())
+	require.ErrorIs(t, p.getSubstreamFailure(), io.EOF)
+
+	client := rtsp.NewClient(p.buildClientOptions(streamSource{url: server.ListCameras()[0].MainURL}))
+	defer client.Close()
+	session, err := client.Dial(t.Context())
+	require.NoError(t, err)
+	p.mainClient.Store(client)
+	p.subClient.Store(client)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer cancel()
+	group.Go(func() { _ = session.Run(ctx, func(media.Frame, cluster.GapCause) error { return nil }) })
+	waitUntil(t, "neither stream is refused", func() bool { return !p.lacksMainSession() && p.getSubstreamFailure() == nil })
 }

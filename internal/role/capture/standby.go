@@ -36,9 +36,14 @@ type writerProgress struct {
 	isSilent, hasStopped bool
 }
 
-// hasMissed reports whether the writer is offline, and held has a frame from certainly after its log. w may be nil.
+// hasMissed reports whether the writer is offline, and most of the duration of held's last frame is after its log. The
+// importer then decides by content. w may be nil.
 func (w *writerProgress) hasMissed(held *heldSegment) bool {
-	return w != nil && w.isOffline && held.getFrame(len(held.frames)-1).Earliest >= w.acknowledgedUntil
+	if w == nil || !w.isOffline {
+		return false
+	}
+	last := held.frames[len(held.frames)-1].Latest
+	return last.Add(held.End.Sub(last)/2) >= w.acknowledgedUntil
 }
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
@@ -106,6 +111,7 @@ func (m *writerMonitor) pollWriter(name string, followers map[string]*pipeline) 
 	}
 	for _, follower := range followers {
 		follower.substreamYield.setOwnerRefused(false)
+		follower.ownerLacksOnlyMain.Store(false)
 		progress := follower.getWriterProgress(name)
 		progress.node, progress.isSilent, progress.hasStopped = name, err != nil, err == nil
 		follower.writerProgress.Store(&progress)

@@ -201,7 +201,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		status.Analysis = lane.GetStatus()
 		if err := p.substreamError.Load(); err != nil {
 			status.Analysis.Healthy, status.Analysis.Message = false, fmt.Sprint("sub_url: ", *err)
-			status.IsSubstreamRefused = rtsp.IsRefusal(*err)
+			status.IsSubstreamRefused = rtsp.IsRefusal(p.getSubstreamFailure())
 		}
 	}
 	if includeStages {

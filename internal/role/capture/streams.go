@@ -109,15 +109,20 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	options.OnDiscard = lane.CountDiscardedFrame
 	client := rtsp.NewClient(options)
 	defer client.Close()
+	p.subClient.Store(client)
 	var repeats repeatFilter
 	repeatAttempts(ctx, func() {
+		if p.shouldPostponeSubstream() {
+			return
+		}
 		session, err := p.dialCamera(ctx, client)
 		if err == nil {
+			p.substreamStart.store(p.env.Clock.Now())
 			err = session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 				p.gate.waitIfOverdue()
 				p.substreamError.Store(nil)
-				if p.isStandby() && p.substreamYield.isDue(time.Now()) {
-					return errSubstreamYielded
+				if err := p.checkSubstreamYield(); err != nil {
+					return err
 				}
 				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
 					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())

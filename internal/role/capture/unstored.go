@@ -23,8 +23,9 @@ func (b *backlog) listUnstoredIntervals(running *pipeline) (intervals []clock.In
 	isStandingBy := running != nil && running.isAssigned() && !running.isResponsible()
 	var end clock.Time
 	b.findSegment(0, func(held *heldSegment) bool {
-		isRing := isStandingBy && held.state == statePending && held.isRing && !running.writerProgress.Load().hasMissed(held)
-		if end = held.End; held.state != stateSettled && !held.isRedundant && !isRing {
+		isRing := isStandingBy && held.isRing
+		isCopy := held.isRedundant || isRing && held.state == statePending
+		if end = held.End; held.state != stateSettled && (!isCopy || isRing && running.writerProgress.Load().hasMissed(held)) {
 			intervals = append(intervals, held.Interval())
 		}
 		return false

@@ -32,8 +32,8 @@ func delayFrames(frames []media.Frame, index, intervalCount int) []media.Frame {
 }
 
 func TestPauseOfAnyLengthCostsNoFrame(t *testing.T) {
-	frames := encodeFrames(t, mediatest.H264)
-	for _, index := range []int{5, 24, 30, 55, 60, 74, 115} {
+	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=7:size=320x180", mediatest.H264))
+	for _, index := range []int{5, 24, 30, 55, 60, 74, 115, 140} {
 		for pauseLength := 1; pauseLength < 2*encodedGOPLength; pauseLength++ {
 			require.Equal(t, make([]cluster.GapCause, len(frames)),
 				feedEncodedFrames(delayFrames(frames, index, pauseLength), 1).losses, "%d intervals at %d", pauseLength, index)

@@ -99,7 +99,11 @@ func IsSessionLimit(err error) bool { return errors.Is(err, errSessionLimit) }
 // IsRefusal reports whether err means that the camera answered with an error or closed the connection, as one does
 // that allows a single session.
 func IsRefusal(err error) bool {
-	return errors.Is(err, errSessionLimit) || GetCause(err) == cluster.CauseUnsupportedStream ||
-		errors.Is(err, errClosedByCamera) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) ||
-		errors.Is(err, syscall.ECONNREFUSED)
+	return MayBeSessionLimit(err) || GetCause(err) == cluster.CauseUnsupportedStream || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// MayBeSessionLimit reports whether the camera has answered that it is at its limit, or closed an established connection.
+func MayBeSessionLimit(err error) bool {
+	return IsSessionLimit(err) || errors.Is(err, errClosedByCamera) || errors.Is(err, io.EOF) ||
+		errors.Is(err, syscall.ECONNRESET)
 }
