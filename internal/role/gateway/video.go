@@ -33,7 +33,7 @@ const (
 
 func (s *server) addVideoRoutes() {
 	addStreamRoute(s, route{
-		id: "export_video", method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
+		id: exportVideoAction, method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
 		auditsView:       true,
 		servesRecordings: true,
 		summary:          "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
@@ -19,6 +18,7 @@ import (
 )
 
 const (
+	exportVideoAction  = "export_video"
 	servedVersionCount = 1 << 16
 	// maxFrameDelay exceeds the time for which a capture node accepts the frames of a silent connection.
 	maxFrameDelay = 2 * time.Minute
@@ -88,10 +88,12 @@ func (s *server) storeProvisionalVersion(call *request, file *video.File, interv
 }
 
 // mayHaveOtherExport reports whether an export from the start of interval was answered before its end, and so may have
-// been this URL with the meaning "until now", or whether interval had another provisional version than file. A gateway of the
-// first release, whose audit entries have no Origin, had another file layout at any time.
+// been this URL with the meaning "until now", or whether interval had another provisional version than file, or an unknown one
+// while late frames could extend it. A gateway of the first release, whose audit entries have no Origin, had another file
+// layout at any time.
 func (s *server) mayHaveOtherExport(ctx context.Context, call *request, file *video.File, interval clock.Interval) bool {
-	searched := clock.Interval{Start: interval.Start, End: interval.End.Add(2 * maxFrameDelay)}
+	settledTime := interval.End.Add(2 * maxFrameDelay)
+	searched := clock.Interval{Start: interval.Start, End: settledTime}
 	if file.MayPrecedeUpgrade() {
 		searched.End = clock.MaxTime
 	}
@@ -100,12 +102,13 @@ func (s *server) mayHaveOtherExport(ctx context.Context, call *request, file *vi
 		Labels: [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
 	})
 	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
-		var entry api.AuditEntry
+		var entry storedAuditEntry
 		if json.Unmarshal(event.Data, &entry) != nil {
 			return true
 		}
 		etag, isProvisional := strings.CutPrefix(entry.Detail, describeInterval(interval)+provisionalVersionPrefix)
-		return entry.Action == call.route.id && (isProvisional && etag != file.ETag ||
+		isVersionUnknown := !entry.TracksVersion && event.Time < settledTime && entry.Detail == describeInterval(interval)
+		return entry.Action == call.route.id && (isProvisional && etag != file.ETag || isVersionUnknown ||
 			(event.Time < interval.End || event.Origin == nil) && strings.HasPrefix(entry.Detail, interval.Start.String()))
 	})
 }
