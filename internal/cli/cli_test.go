@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -105,4 +107,27 @@ func TestAccessCommands(t *testing.T) {
 	require.Contains(t, admin.WithEnvironment("FAIRCAM_TOKEN=").RunFailing("status"), "set FAIRCAM_TOKEN")
 	started.GetNode("gateway-0").Kill()
 	require.Contains(t, admin.RunFailing("status"), "FAIRCAM_URL names a gateway")
+}
+
+func TestNotesOfSiteAndOutputCommands(t *testing.T) {
+	t.Parallel()
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	admin.AddCameras("Harbor")
+	readNotes := func(arguments ...string) string {
+		_, notes, err := admin.WithInput("secret\n").Try(arguments...)
+		require.NoError(t, err, notes)
+		return notes
+	}
+	clitest.WaitUntil(t, "a site with a camera gets no note", func() bool {
+		return readNotes("site", "set", "Harbor", "--time-zone", "UTC") == ""
+	})
+	require.Contains(t, readNotes("site", "set", "harbor", "--time-zone", "UTC"), `No camera has site "harbor"`)
+
+	first, second := httptest.NewServer(http.NotFoundHandler()), httptest.NewServer(http.NotFoundHandler())
+	defer first.Close()
+	defer second.Close()
+	require.Empty(t, readNotes("output", "add", "hook", first.URL, "--username", "mei", "--password-stdin"))
+	require.Empty(t, readNotes("output", "set", "hook", first.URL+"/other"))
+	require.Empty(t, readNotes("output", "set", "hook", second.URL, "--password-stdin"))
+	require.Contains(t, readNotes("output", "set", "hook", first.URL), "The output has no password now")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,4 +17,14 @@ func TestDrainSaysThatTooFewRecordMachinesRemain(t *testing.T) {
 		status.Nodes = append(status.Nodes, api.Node{Machine: machine, Role: "record", State: nodeActive, Alive: true})
 	}
 	require.NotContains(t, describeTransition(draining, status), "record machines")
+}
+
+func TestDecommissionNamesTheOutdatedNodeThatItWaitsFor(t *testing.T) {
+	var leaving api.Node
+	require.NoError(t, json.Unmarshal([]byte(`{"name": "a", "role": "record", "alive": true,
+		"decommission": {"waiting_for": ["b"]}}`), &leaving))
+	status := api.Status{Problems: []api.Health{{Kind: "node_down", Message: "c is down"}}}
+	require.Contains(t, describeTransition(leaving, status), "not confirmed by b; repair")
+	status.Problems = append(status.Problems, api.Health{Kind: "node_outdated", Message: "upgrade b"})
+	require.Contains(t, describeTransition(leaving, status), "not confirmed by b; upgrade b; repair")
 }
