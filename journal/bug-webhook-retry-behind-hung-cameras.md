@@ -12,6 +12,11 @@ It was a regression of `bug-webhook-livelock.md`.
   deliveries, since a receiver that was paused is overloaded without any.
 - **Remaining (`webhook-retry-behind-hung-cameras`):** after a longer outage the hung cameras still delay the retry, within that limit. A receiver that hangs for N cameras
   and an overloaded one both answer nothing, and the second recovers only if N retries take longer than its work for them. So no constant limit serves both.
+- **Second fix:** a queue cannot have caused a timeout if the receiver promptly confirmed a later attempt, so such a timeout opens the whole window. With 31 hung
+  cameras and another camera's alert every 1, 10 or 60 s, the worst simulated delay fell from 58, 182 and 183 s to 11, 20 and 121 s. A serial receiver never
+  answers out of order, and its times are unchanged. `TestHungCamerasDoNotDelayTheRetryOnceTheReceiverAnswersAnother` fails without it.
+- **Failed attempts at the rest:** limiting the wait to 10 s passes the expected failure, but four of five serial bursts then keep over 90% of their messages pending.
+  Opening the window at every prompt success made a serial receiver up to a third slower.
 - **Cost:** in simulation a serial receiver needs 3 to 8 times its minimum time for a burst, instead of 2 to 4.
 - **Tests:** `TestHungCamerasDoNotDelayTheRetryAfterAShortOutage` and `TestRetryDelayIsBoundedByTheOutageOfItsOwnCamera` fail without the limit.
   `TestHungCamerasDoNotDelayTheRetryAfterALongOutage` is the expected failure.

@@ -3,6 +3,7 @@ package output
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,8 @@ type pendingMessage struct {
 	finish func()
 	// isUnneeded, if set, is asked when the message reaches the head of its queue. It may block that queue.
 	isUnneeded func() bool
+	// isRefusal marks a refusal that an operator retries. Until it reaches the head, other messages pass it.
+	isRefusal bool
 }
 
 // cameraQueue has one camera's messages, which one goroutine sends in order.
@@ -56,6 +59,15 @@ type cameraQueue struct {
 	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
 	// those that failed. Each is nil if the last attempt was not such.
 	suspectSince, failingSince *timeMark
+}
+
+// getPriorityCount returns the number of messages that a new event waits for: the head, and those that are not refusals.
+func (q *cameraQueue) getPriorityCount() int {
+	count := len(q.messages)
+	for count > 1 && q.messages[count-1].isRefusal {
+		count--
+	}
+	return count
 }
 
 // timeMark is an instant, and dispatcher.healthyDuration at that instant.
@@ -96,11 +108,7 @@ func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Even
 	}
 }
 
-// addMessage queues event, and calls finish once it is delivered or refused. It does not block.
-func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
-	d.queueMessage(pendingMessage{event: event, finish: finish})
-}
-
+// queueMessage calls added.finish once the event is delivered or refused. It does not block.
 func (d *dispatcher) queueMessage(added pendingMessage) {
 	event := added.event
 	d.mutex.Lock()
@@ -110,7 +118,11 @@ func (d *dispatcher) queueMessage(added pendingMessage) {
 		queue = &cameraQueue{}
 		d.queues[event.Camera] = queue
 	}
-	queue.messages = append(queue.messages, added)
+	index := len(queue.messages)
+	if !added.isRefusal {
+		index = queue.getPriorityCount()
+	}
+	queue.messages = slices.Insert(queue.messages, index, added)
 	if d.pendingCount++; len(queue.messages) == 1 {
 		for _, mark := range []*timeMark{queue.suspectSince, queue.failingSince} {
 			if mark != nil { // The time without a message does not count.
@@ -145,7 +157,11 @@ func (d *dispatcher) wait() { d.group.Wait() }
 func (d *dispatcher) runQueue(queue *cameraQueue) {
 	for isEmpty := false; !isEmpty; {
 		d.mutex.Lock()
-		head, isOverflowing := queue.messages[0], d.isBlockedSince(queue.suspectSince) && len(queue.messages) > maxBlockedCount
+		head, backlogCount := queue.messages[0], len(queue.messages)
+		if !head.isRefusal {
+			backlogCount = queue.getPriorityCount()
+		}
+		isOverflowing := d.isBlockedSince(queue.suspectSince) && backlogCount > maxBlockedCount
 		d.mutex.Unlock()
 		err := errBacklog
 		if head.isUnneeded != nil && head.isUnneeded() {
@@ -237,7 +253,7 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 			queue.timeoutsStart = start
 		}
 		queue.timeoutsEnd = time.Now()
-		d.retryWindow.recordTimeout()
+		d.retryWindow.recordTimeout(d.hasPromptSuccessAfter(start))
 	}
 
 	d.mutex.Lock()
@@ -257,6 +273,13 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 		queue.suspectSince, d.hasNewSuspect = d.newMark(), true
 	}
 	return d.isBlockedSince(queue.failingSince), err
+}
+
+// hasPromptSuccessAfter reports whether an attempt that began after start has succeeded within slowAttemptDuration.
+func (d *dispatcher) hasPromptSuccessAfter(start time.Time) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lastPromptSuccess.Sub(start) > slowAttemptDuration
 }
 
 func (d *dispatcher) acquireSlot(slots chan struct{}) bool {

@@ -313,3 +313,63 @@ func TestHungCamerasDoNotDelayTheRetryAfterALongOutage(t *testing.T) {
 		require.Less(t, worstDelay, attemptTimeout+maxBackoff)
 	})
 }
+
+func TestHungCamerasDoNotDelayTheRetryOnceTheReceiverAnswersAnother(t *testing.T) {
+	for outage := time.Minute; outage < 5*time.Minute; outage += 13 * time.Second {
+		clocktest.Run(t, func(t *testing.T) {
+			recoveryTime := time.Now().Add(outage)
+			r := startReceiver(t, func(ctx context.Context, camera string) error {
+				if camera != "healthy" && camera != "other" || time.Now().Before(recoveryTime) {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			})
+			defer r.stop()
+			r.raiseAlerts(maxSuspectCount-1, 5*time.Second)
+			finished := make(chan struct{})
+			r.addMessage(&cluster.Event{Camera: "healthy"}, func() { close(finished) })
+			time.Sleep(time.Until(recoveryTime))
+			for range 2 { // A success in the first second of an attempt proves nothing about it.
+				r.addMessage(&cluster.Event{Camera: "other"}, func() {})
+				time.Sleep(2 * slowAttemptDuration)
+			}
+			<-finished
+			require.Less(t, time.Since(recoveryTime), 2*attemptTimeout+maxBackoff, "after an outage of %s", outage)
+		})
+	}
+}
+
+func TestRetriedRefusalsNeitherDelayNorDisplaceNewAlerts(t *testing.T) {
+	const refusalCount, replyDuration = 4 * maxBlockedCount, 2 * time.Second
+	clocktest.Run(t, func(t *testing.T) {
+		r := startReceiver(t, func(ctx context.Context, camera string) error {
+			if camera == "slow" {
+				concurrency.Sleep(ctx, replyDuration)
+			}
+			return nil
+		})
+		defer r.stop()
+		for index := range refusalCount {
+			r.queueMessage(pendingMessage{
+				event: &cluster.Event{Camera: "slow", ID: fmt.Sprintf("refusal-%03d", index)}, isRefusal: true,
+				finish: func() { r.addCount(&r.finishedCount) },
+			})
+		}
+		var expectedIDs []string
+		for index := range 30 { // The other camera's successes make this one blocked after maxBlockedDuration.
+			start, finished := time.Now(), make(chan struct{})
+			expectedIDs = append(expectedIDs, fmt.Sprintf("alert-%03d", index))
+			r.addMessage(&cluster.Event{Camera: "slow", ID: expectedIDs[index]}, func() { close(finished) })
+			<-finished
+			require.Less(t, time.Since(start), 2*replyDuration+time.Second)
+			r.raiseAlerts(1, time.Second)
+		}
+		r.wait()
+		require.Subset(t, r.deliveredIDs["slow"], expectedIDs)
+		require.Equal(t, refusalCount+r.addedCount, r.finishedCount)
+	})
+}
+
+func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
+	d.queueMessage(pendingMessage{event: event, finish: finish})
+}

@@ -139,7 +139,7 @@ func (w *worker) retryRefusals(refusals []refusal) {
 			finished <- struct{}{}
 			continue
 		}
-		w.dispatcher.addMessage(&event, func() { finished <- struct{}{} })
+		w.dispatcher.queueMessage(pendingMessage{event: &event, isRefusal: true, finish: func() { finished <- struct{}{} }})
 	}
 	for range refusals {
 		select {

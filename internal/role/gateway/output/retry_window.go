@@ -59,7 +59,15 @@ func (w *retryWindow) recordSuccess() {
 	w.updateState(func() { w.size = min(w.size+1, maxSuspectCount) })
 }
 
-func (w *retryWindow) recordTimeout() { w.updateState(func() { w.size = max(w.size/2, 1) }) }
+// recordTimeout opens the whole window if wasOvertaken: the receiver promptly confirmed a later attempt, so a queue did
+// not cause the timeout.
+func (w *retryWindow) recordTimeout(wasOvertaken bool) {
+	w.updateState(func() {
+		if w.size = max(w.size/2, 1); wasOvertaken {
+			w.size = maxSuspectCount
+		}
+	})
+}
 
 func (w *retryWindow) updateState(change func()) {
 	w.mutex.Lock()
