@@ -9,6 +9,7 @@ removed node that ran had no Undrain. Without a quorum, a running control node w
 the status again and stops if the node's liveness differs from the dialog's text. A node that is declared down between those two requests is
 still declared dead; the gateway separately refuses, without `force`, what it knows to be unsafe.
 
-**Test.** `web/src/cluster/node-summary.test.ts`. The second read has no test.
+**Test.** `web/src/cluster/node-summary.test.ts`. `web/e2e/decommission.test.ts` has the second read, and the remaining race as the
+expected failure `decommission-of-dying-node`. Only the control leader can close it, with the expected liveness as a condition of the request. That was not attempted.
 
 **Cost.** None.

@@ -1,8 +1,17 @@
 import { execFileSync } from 'node:child_process';
-import { EncodedPacketSink, type EncodedPacket } from 'mediabunny';
+import {
+  BufferTarget,
+  EncodedPacketSink,
+  EncodedVideoPacketSource,
+  Mp4OutputFormat,
+  Output,
+  type EncodedPacket,
+  type InputVideoTrack,
+} from 'mediabunny';
 import { expect, test } from 'vitest';
 import { isIdrPicture, OpenGopConverter } from '../src/player/open-gop';
 import { convertOpenGopTrack, openVideoTrack } from '../src/player/open-gop-track';
+import { expectFailure } from './known-bug';
 
 const runFfmpeg = (options: string, input?: Uint8Array) => execFileSync('ffmpeg', options.split(' '), { input });
 
@@ -103,3 +112,35 @@ test.each(['bframes=0', 'bframes=0:cabac=0:slices=3', 'bframes=3:b-adapt=0'])(
     }
   },
 );
+
+// WebCodecs starts H.265 only at an IRAP picture, whose NAL unit types are 16 to 23.
+test('H.265 with intra refresh starts with a random access picture after its conversion', async () => {
+  const stream = runFfmpeg(
+    '-v error -f lavfi -i testsrc2=size=320x180:duration=3 -c:v libx265 -x265-params ' +
+      'log-level=error:keyint=25:scenecut=0:intra-refresh=1:bframes=0:ref=1 -movflags frag_keyframe -f mp4 -',
+  );
+  const original = await openVideoTrack(Uint8Array.from(stream).buffer);
+  const decoderConfig = await original?.getDecoderConfig();
+  if (!original || !decoderConfig) throw new Error('The encoded file has no video track.');
+  const output = new Output({ format: new Mp4OutputFormat({ fastStart: 'fragmented' }), target: new BufferTarget() });
+  const source = new EncodedVideoPacketSource('hevc');
+  output.addVideoTrack(source);
+  await output.start();
+  const packets = await readPackets(new EncodedPacketSink(original));
+  for (const [index, packet] of packets.slice(25).entries())
+    await source.add(packet.clone({ type: index === 0 ? 'key' : 'delta' }), { decoderConfig });
+  await output.finalize();
+  const secondCycle = output.target.buffer && (await openVideoTrack(output.target.buffer));
+  if (!secondCycle) throw new Error('The file of the second refresh cycle has no video track.');
+  const startsWithIrap = async (track: InputVideoTrack) => {
+    const data = Buffer.from((await new EncodedPacketSink(track).getFirstPacket())?.data ?? []);
+    for (let offset = 0; offset < data.length; offset += 4 + data.readUInt32BE(offset)) {
+      const unitType = data.readUInt8(offset + 4) >> 1;
+      if (unitType >= 16 && unitType <= 23) return true;
+    }
+    return false;
+  };
+  expect([await startsWithIrap(original), await startsWithIrap(secondCycle)]).toEqual([true, false]);
+  const isDecodable = await startsWithIrap((await convertOpenGopTrack(secondCycle)).track);
+  await expectFailure('console-h265-intra-refresh', () => expect(isDecodable).toBe(true));
+});

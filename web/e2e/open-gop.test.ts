@@ -17,8 +17,9 @@ const ENCODER_SETTINGS: Record<string, string> = {
 };
 const IDS = Object.keys(ENCODER_SETTINGS);
 
+/** The filter keeps the blue-difference channel at 64 or below, so no pixel of the source is gray. */
 const buildEncoderCommand = (id: string, address: string) =>
-  'ffmpeg -v error -re -f lavfi -i testsrc2=size=320x180:rate=25 -c:v libx264 -threads 1 ' +
+  'ffmpeg -v error -re -f lavfi -i testsrc2=size=320x180:rate=25 -vf lutyuv=u=val/4 -c:v libx264 -threads 1 ' +
   `-x264-params scenecut=0:b-adapt=0:rc-lookahead=5:${ENCODER_SETTINGS[id] ?? ''} ` +
   `-f rtsp -rtsp_transport tcp rtsp://${address}/${id}`;
 
@@ -69,7 +70,7 @@ test('the player shows H.264 that follows a keyframe of an open GOP', async () =
   expect(states).toEqual(['ready', 'ready', 'ready']);
 });
 
-/** An eighth of the source is gray, and nearly all of a picture at the start of a decoder's first refresh cycle. */
+/** The part of a picture that a decoder's first refresh cycle has not reached is gray. */
 const measureGrayShare = (page: Page) =>
   page
     .locator('.video-tile canvas')
@@ -94,7 +95,7 @@ test.each(['leading-frames', 'intra-refresh'])(
     ] as const) {
       for (let index = 0; index < stepCount; index++) {
         expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
-        if (index % 5 === 0) expect(await measureGrayShare(page)).toBeLessThan(0.3);
+        expect(await measureGrayShare(page)).toBe(0);
       }
     }
   },
