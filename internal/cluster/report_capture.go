@@ -88,7 +88,8 @@ type CameraStatus struct {
 	MeasuredMbps      float64       `cbor:"MeasuredMbps"`
 	Stages            []StageStatus `cbor:"Stages"`
 	Analysis          LaneStatus    `cbor:"Analysis"`
-	// IsProvisional means that AcknowledgedUntil is only the ExtendableUntil of a seal, and no segment's end.
+	// IsProvisional means that AcknowledgedUntil is only the ExtendableUntil of a seal, and no segment's end, or that
+	// it is from an earlier epoch of this node, which another writer has passed.
 	IsProvisional bool `cbor:"IsProvisional,omitempty"`
 	// IsGapTentative means that Cause has no gap event, because the session is late and still receives data.
 	IsGapTentative bool `cbor:"IsGapTentative,omitempty"`

@@ -181,7 +181,8 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
 	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
 	progress := p.getProgress()
-	status.IsProvisional = status.AcknowledgedUntil != 0 && status.AcknowledgedUntil == p.provisionalEnd.load()
+	isSuperseded := status.ContiguousSince == clock.MaxTime && status.AcknowledgedUntil < p.writerWatermark.load()
+	status.IsProvisional = status.AcknowledgedUntil != 0 && (status.AcknowledgedUntil == p.provisionalEnd.load() || isSuperseded)
 	status.UnheldIntervals, status.IsRefusedByCamera = p.listUnheldIntervals(), p.isRefusedByCamera()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
 	if writer := p.writer.Load(); writer != nil && wait > 0 {

@@ -95,3 +95,27 @@ func TestCameraWithAFrameEveryFiveSecondsIsNotOffline(t *testing.T) {
 		require.Equal(t, cluster.CauseCameraStalled, owner.getTestStatus().Cause)
 	})
 }
+
+// The former owner stands by, so its pipeline keeps the end of its earlier epoch.
+func TestOwnerThatReturnsDoesNotPresentItsEarlierAcknowledgement(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c := startTestCluster(t, cluster.PriorityCritical, cameraModel{kind: ordinaryCamera, gopLength: 25})
+		first := c.startCapture("capture-0")
+		c.startCapture("capture-1")
+		c.assignCamera("capture-0", "capture-1")
+		time.Sleep(10 * time.Second)
+		c.moveCamera("capture-1", "capture-0", cluster.Move{Reason: cluster.MoveRebalance})
+		time.Sleep(20 * time.Second)
+		c.moveCamera("capture-0", "capture-1", cluster.Move{Reason: cluster.MoveRebalance})
+		var status cluster.CameraStatus
+		for range 500 {
+			now := c.clock.Now()
+			status = first.getPipeline(testCameraID).getStatus(now, false)
+			if !status.IsProvisional && status.AcknowledgedUntil != 0 {
+				require.Less(t, now.Sub(status.AcknowledgedUntil), handoverTimeout)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.False(t, status.IsProvisional)
+	})
+}
