@@ -80,6 +80,8 @@ type Camera struct {
 	// DeclaredRevision is that of an admin's latest change of Spec, RemovedAt or DisarmedUntil. Unlike Revision, a restore
 	// keeps it. A node before FormatVersion2 drops it, so use GetDeclaredRevision.
 	DeclaredRevision int64 `cbor:"DeclaredRevision,omitempty"`
+	// SpecUnchangedSince is set only for record nodes, which get no DeclaredRevision. Zero means unknown.
+	SpecUnchangedSince clock.Time `cbor:"SpecUnchangedSince,omitempty"`
 	// AdmittedAt is the first admission. RemovedAt is non-zero while the camera is removed, and
 	// Removals lists the earlier intervals in which it was.
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`

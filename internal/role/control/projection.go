@@ -88,6 +88,7 @@ func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *clus
 		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, ReleasedHolds: camera.ReleasedHolds,
 		Losses: camera.Losses, Epochs: epochs, Removals: camera.Removals, MainURLChanges: camera.MainURLChanges,
 		Spec: cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps, Site: camera.Spec.Site}, SiteHistory: camera.SiteHistory,
+		SpecUnchangedSince: getRevisionTime(max(camera.GetDeclaredRevision(), 0)),
 	}
 }
 

@@ -123,7 +123,9 @@ func findDifference(record, view controlclient.Record) controlclient.Record {
 
 func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
+	unchangedSince := map[string]clock.Time{}
 	for _, camera := range record.Cameras {
+		unchangedSince[camera.ID] = camera.SpecUnchangedSince
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
 		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
 		for _, epoch := range camera.Epochs {
@@ -134,7 +136,7 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	}
 	return volume.Policy{
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
-		Weights: weights, BytesPerSecond: rates, UnexpiredEpochs: unexpiredEpochs,
+		Weights: weights, BytesPerSecond: rates, RateUnchangedSince: unchangedSince, UnexpiredEpochs: unexpiredEpochs,
 		Record: volume.Record{Revision: record.Revision, Data: data},
 	}
 }

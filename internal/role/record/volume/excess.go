@@ -25,36 +25,17 @@ const (
 
 // excessSet selects the extents that are excess.
 type excessSet struct {
-	// intervals has the time within which a camera's unheld video is excess.
-	intervals map[string]clock.Interval
-	holds     *holdSet
+	// ends has the time up to which a camera's unheld video within its limit is excess.
+	ends   map[string]clock.Time
+	limits map[string]rateLimit
+	holds  *holdSet
 }
 
 // containsExtent is called under Store.mutex.
 func (x *excessSet) containsExtent(e *extent) bool {
-	interval, hasExcess := x.intervals[e.stream.camera]
-	return hasExcess && e.start >= interval.Start && e.end <= interval.End && len(e.listHolds(x.holds)) == 0
-}
-
-// rateLimit says that a camera's declared bitrate was at most bytesPerSecond throughout interval.
-type rateLimit struct {
-	bytesPerSecond float64
-	interval       clock.Interval
-}
-
-// updateRateLimits takes a policy that was just received. The bitrates before this process's first policy are unknown.
-// The caller holds Store.mutex.
-func (s *Store) updateRateLimits(policy *Policy) {
-	now, limits := s.options.Now(), make(map[string]rateLimit, len(policy.BytesPerSecond))
-	for camera, bytesPerSecond := range policy.BytesPerSecond {
-		previous, isKnown := s.rateLimits[camera]
-		start := previous.interval.Start
-		if !isKnown || bytesPerSecond < previous.bytesPerSecond {
-			start = max(now, s.newestVideo)
-		}
-		limits[camera] = rateLimit{bytesPerSecond, clock.Interval{Start: start, End: now}}
-	}
-	s.rateLimits = limits
+	end, hasExcess := x.ends[e.stream.camera]
+	return hasExcess && e.end <= end && x.limits[e.stream.camera].containsInterval(e.getRun().Interval()) &&
+		len(e.listHolds(x.holds)) == 0
 }
 
 // SetSpaceShort says whether control expects the cluster's disks to fill, which allows the eviction of excess.
@@ -73,8 +54,15 @@ func (d *disk) needsExcessEviction() bool {
 	s := d.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return d.isBelowShare(excessEvictionShare)
+}
+
+// isBelowShare reports whether the cluster is short of space, and less than availableShare of the disk is available. The
+// caller holds Store.mutex.
+func (d *disk) isBelowShare(availableShare float64) bool {
+	s := d.store
 	return s.isSpaceShort.Load() && s.policy != nil && s.policy.Retention > 0 && d.lastError == nil &&
-		d.getAvailableShare() < excessEvictionShare
+		d.getAvailableShare() < availableShare
 }
 
 // evictExcess rewrites the volumes with excess, oldest first, until enough space is available. It returns the retention.
@@ -115,40 +103,34 @@ func (s *Store) hasSameBudgets(earlier *Policy) bool {
 
 // findExcess considers only video that was recorded under a known rateLimit. The caller holds Store.mutex.
 func (s *Store) findExcess() *excessSet {
-	extentsByCamera := map[string][]*extent{}
-	for key, t := range s.streams {
-		limit := s.rateLimits[key.camera]
-		for _, e := range t.extents {
-			if limit.bytesPerSecond > 0 && e.start >= limit.interval.Start && e.start < limit.interval.End {
-				extentsByCamera[key.camera] = append(extentsByCamera[key.camera], e)
-			}
-		}
-	}
-	excess := &excessSet{intervals: map[string]clock.Interval{}, holds: s.holds}
-	for camera, extents := range extentsByCamera {
+	excess := &excessSet{ends: map[string]clock.Time{}, limits: s.rateLimits, holds: s.holds}
+	for camera, local := range s.listLocalUsage() {
 		limit := s.rateLimits[camera]
-		if end, hasExcess := findExcessEnd(extents, limit.bytesPerSecond, s.policy.Retention); hasExcess {
-			excess.intervals[camera] = clock.Interval{Start: limit.interval.Start, End: end}
+		// Each list gives a lower bound. The longer one can give the lower, because its runs overlap.
+		for _, runs := range [][]UsageRun{local, slices.Concat(local, s.peerUsage[camera])} {
+			runs = slices.DeleteFunc(runs, func(run UsageRun) bool { return !limit.containsInterval(run.Interval) })
+			if end, hasExcess := findExcessEnd(runs, limit.bytesPerSecond, s.policy.Retention); hasExcess {
+				excess.ends[camera] = max(excess.ends[camera], end)
+			}
 		}
 	}
 	return excess
 }
 
-// findExcessEnd adds up one camera's extents from the newest, and returns the end of the one that exceeds the budget
-// within a retention. The sum is a lower bound of what the camera sent, whichever part of its video other nodes have.
-func findExcessEnd(extents []*extent, bytesPerSecond float64, retention time.Duration) (clock.Time, bool) {
-	slices.SortFunc(extents, func(a, b *extent) int { return cmp.Compare(b.end, a.end) })
-	remainingBytes := (bytesPerSecond*rateTolerance + framingBytesPerSecond) * retention.Seconds()
-	windowStart, countedStart := extents[0].end.Add(-retention), clock.MaxTime
-	for _, e := range extents {
-		if e.start < windowStart || e.end > countedStart { // An overlapping extent may be another copy of the same video.
-			continue
-		}
-		if remainingBytes, countedStart = remainingBytes-float64(e.bytes), e.start; remainingBytes < 0 {
-			return e.end, true
+// findExcessEnd adds up one camera's runs from the newest, and returns the end of the one that exceeds the budget
+// within a retention. The sum is a lower bound of what the camera sent, whichever part of its video runs lacks.
+func findExcessEnd(runs []UsageRun, bytesPerSecond float64, retention time.Duration) (clock.Time, bool) {
+	remainingBytes := addTolerance(bytesPerSecond) * retention.Seconds()
+	for _, run := range selectDisjointRuns(runs, retention) {
+		if remainingBytes -= float64(run.Bytes); remainingBytes < 0 {
+			return run.Interval.End, true
 		}
 	}
 	return 0, false
+}
+
+func addTolerance(bytesPerSecond float64) float64 {
+	return bytesPerSecond*rateTolerance + framingBytesPerSecond
 }
 
 // rewriteVolume syncs the segments that are not excess in a new volume, and then deletes the old one. It copies without

@@ -1,7 +1,9 @@
 package volume
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -177,17 +179,91 @@ func TestVideoBeforeABitrateWasLoweredIsNotExcess(t *testing.T) {
 	})
 }
 
+// openPeer returns the store of another record node, whose video f counts.
+func (f *fixture) openPeer() *fixture {
+	peer := f.openOn(vfs.NewMemory())
+	peer.followPolicy(*f.followedPolicy.Load())
+	f.goroutines.Go(func() {
+		f.FollowPeerUsage(f.ctx, func(cameras []string) []map[string][]UsageRun {
+			return []map[string][]UsageRun{peer.ListUsageRuns(cameras), nil} // A third node does not answer.
+		})
+	})
+	return peer
+}
+
 func TestExcessThatIsSpreadOverNodesCostsOtherCamerasNoVideo(t *testing.T) {
 	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
+		peer := f.openPeer()
 		for sequence := uint64(1); sequence <= 99; sequence++ {
 			f.recordRange(sequence, sequence, declaredSegmentSize, "a")
-			// Each of these cameras sends twice its rate, and other nodes have the other half of its video.
-			if sequence <= 50 {
-				f.appendRange(sequence, sequence, 2*declaredSegmentSize, "b", "d")
-			} else {
-				f.appendRange(sequence, sequence, 2*declaredSegmentSize, "c", "e")
+			// Each of these cameras sends twice its rate, and the peer has the other half of its video.
+			first, second := f, peer
+			if sequence > 50 {
+				first, second = peer, f
 			}
+			first.appendRange(sequence, sequence, 2*declaredSegmentSize, "b", "d")
+			second.appendRange(sequence, sequence, 2*declaredSegmentSize, "c", "e")
 		}
-		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) { require.Zero(t, f.GetEviction("a")) })
+		require.Zero(t, f.GetEviction("a"))
+		require.NotZero(t, f.GetEviction("b"))
+	})
+}
+
+func TestCopiesOnAPeerAreNotCountedTwice(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(_ *testing.T, f *fixture) {
+		peer := f.openPeer()
+		f.fillWithExcess(99, func(sequence uint64) {
+			f.appendRange(sequence, sequence, declaredSegmentSize, "b")
+			peer.appendRange(sequence, sequence, declaredSegmentSize, "b")
+			if sequence <= 50 {
+				f.appendRange(sequence, sequence, 7*declaredSegmentSize/4, "a")
+				peer.appendRange(sequence, sequence, 7*declaredSegmentSize/4, "a")
+			} else {
+				peer.appendRange(sequence, sequence, declaredSegmentSize/5, "a")
+			}
+		})
+		f.requireRuns("a", makeRun(1, 50))
+		f.requireRuns("b", makeRun(1, 99))
+	})
+}
+
+// setRatePolicy applies one policy in which cameras a, b and c have the same bitrate, and only a was ever changed.
+func (f *fixture) setRatePolicy(changedAt clock.Time) {
+	start := getInterval(1, 1).Start.Add(-time.Hour)
+	f.SetPolicy(Policy{
+		Retention: 100 * time.Second, ExpiryTime: start,
+		BytesPerSecond:     map[string]float64{"a": declaredSegmentSize, "b": declaredSegmentSize, "c": declaredSegmentSize},
+		RateUnchangedSince: map[string]clock.Time{"a": max(start, changedAt), "b": start, "c": start},
+	})
+}
+
+func (f *fixture) listCamerasWithExcess() []string {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Sorted(maps.Keys(f.findExcess().ends))
+}
+
+func TestVideoOfARateThatWasRaisedAndLoweredUnseenIsNotExcess(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+			f.setRatePolicy(0)
+			f.recordRange(1, 60, 3*declaredSegmentSize, "a", "c") // The node is cut off. Only a has declared this rate.
+			if isRestarted {
+				f = f.reopenAfterCrash()
+			}
+			f.setRatePolicy(getInterval(60, 60).End)
+			require.Equal(t, []string{"c"}, f.listCamerasWithExcess())
+		})
+	}
+}
+
+func TestDelayedPolicyProvesNoRateAfterItsCommit(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.setRatePolicy(0)
+		delayed := *f.policy
+		delayed.Record.Revision = time.Now().UnixMicro()
+		f.recordRange(1, 60, 3*declaredSegmentSize, "a")
+		f.SetPolicy(delayed)
+		require.Empty(t, f.listCamerasWithExcess())
 	})
 }

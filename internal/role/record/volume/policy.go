@@ -23,6 +23,8 @@ type Policy struct {
 	Weights map[string]int
 	// BytesPerSecond has each camera's declared bitrate. A camera without one has no excess.
 	BytesPerSecond map[string]float64
+	// RateUnchangedSince has a time since which control has not changed a camera's bitrate, or zero.
+	RateUnchangedSince map[string]clock.Time
 	// UnexpiredEpochs lists, by camera, the epochs that may have video after ExpiryTime.
 	UnexpiredEpochs map[string][]uint32
 	// Record is written to every disk, and returned by GetRecoveredRecord after a restart.

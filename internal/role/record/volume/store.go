@@ -36,6 +36,7 @@ type Store struct {
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
 	mutex              sync.Mutex
 	rateLimits         map[string]rateLimit
+	peerUsage          map[string][]UsageRun
 	streams            map[streamKey]*stream
 	deletionWatermarks map[string]deletionWatermark
 	expiredRuns        map[streamKey]segment.Run
