@@ -85,6 +85,8 @@ type Hold struct {
 	// Stored is the part of Interval in which control has seen every acknowledged segment stored. A segment that is
 	// missing there later is a Loss, whatever its age.
 	Stored clock.Interval `cbor:"Stored,omitzero"`
+	// IsEmpty means that Interval has passed, and that control has asked every member and seen no video in it.
+	IsEmpty bool `cbor:"IsEmpty,omitempty"`
 }
 
 // Loss is acknowledged video whose last copy was removed while it was held or unexpired.

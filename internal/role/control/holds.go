@@ -134,7 +134,7 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 	}
 	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
 	hold.Revision, hold.IsPending, hold.Stored = c.markChanged(headerKey), true, clock.Interval{}
-	hold.IsInline = !c.canControlNodesReadPages()
+	hold.IsEmpty, hold.IsInline = false, !c.canControlNodesReadPages()
 	camera.Holds[len(camera.Holds)-1] = hold
 	c.deletion.requestedCameras[camera.ID] = true
 	c.storeCamera(camera)
@@ -235,6 +235,7 @@ func mergeHoldsAndLosses(merged, stored, recovered *cluster.Camera) (isChanged b
 	for _, hold := range slices.Concat(stored.Holds, recovered.Holds) {
 		if !excludedIDs[hold.ID] {
 			hold.Stored = uniteIntervals(hold.Stored, recoveredIntervals[hold.ID])
+			hold.IsEmpty = hold.IsEmpty && hold.Stored.End == 0
 			merged.Holds, excludedIDs[hold.ID] = append(merged.Holds, hold), true
 		}
 	}

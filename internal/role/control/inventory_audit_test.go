@@ -109,6 +109,21 @@ func TestStoredPartOfAHoldIsKnownBeforeItsConfirmationAndAfterAMerge(t *testing.
 	assert.Equal(t, interval, merged.Holds[0].Stored)
 }
 
+func TestHoldIsEmptyOnlyOnceEveryMemberLacksVideoOfItsWholeInterval(t *testing.T) {
+	interval := clock.Interval{Start: 20, End: 30}
+	camera := &cluster.Camera{Epochs: []cluster.Epoch{{Number: 1}}, Holds: []cluster.Hold{{ID: "hold", Interval: interval}}}
+	auditHold := func(startTime clock.Time, inventory epochInventory) bool {
+		camera.Holds = (&inventoryAudit{startTime: startTime}).extendStoredIntervals(camera, map[uint32]*epochInventory{1: &inventory})
+		return camera.Holds[0].IsEmpty
+	}
+	assert.False(t, auditHold(25, epochInventory{isComplete: true}), "the interval has not passed")
+	assert.False(t, auditHold(40, epochInventory{}), "a member is silent")
+	assert.True(t, auditHold(40, epochInventory{isComplete: true}))
+	assert.True(t, auditHold(50, epochInventory{}), "a member is silent since the complete audit")
+	assert.False(t, auditHold(60, epochInventory{held: map[clock.Interval]clock.Interval{interval: interval}}), "video has arrived")
+	assert.False(t, auditHold(70, epochInventory{isComplete: true}), "that video is lost")
+}
+
 func TestEvictionIsNoLossWithoutARetention(t *testing.T) {
 	camera := &cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Nodeset: []string{"a", "b", "c"}}}}
 	remaining := controlclient.EpochInventory{Runs: []segment.Run{{Epoch: 1, First: 5, Last: 9, Start: 50, End: 90}}, Watermark: 8}

@@ -192,7 +192,8 @@ func (c *controller) recordLostTail(camera *cluster.Camera, epoch *cluster.Epoch
 	}
 }
 
-// extendStoredIntervals returns a camera's holds with Hold.Stored extended to the video that is stored now.
+// extendStoredIntervals returns a camera's holds with Hold.Stored extended to the video that is stored now, and with
+// Hold.IsEmpty.
 func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
 	inventories map[uint32]*epochInventory) []cluster.Hold {
 	if len(camera.Holds) == 0 {
@@ -207,6 +208,8 @@ func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
 			isComplete = isComplete && (inventory.isComplete || closedAt != 0 && !interval.Overlaps(hold.Interval))
 			stored = uniteIntervals(stored, inventory.held[hold.Interval])
 		}
+		holds[index].IsEmpty = stored.End == 0 && hold.Stored.End == 0 &&
+			(hold.IsEmpty || isComplete && hold.Interval.End <= a.startTime)
 		// A silent member may have later video of the hold, behind segments that expired before it was confirmed.
 		isEndKnown := isComplete || stored.End >= min(hold.Interval.End, a.obeyedExpiry)
 		// No node obeys a later expiry time without knowing the hold, so unexpired video need not wait for its confirmation.

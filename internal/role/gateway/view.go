@@ -97,7 +97,7 @@ func writeCameraSettings(writer io.Writer, camera cluster.Camera) {
 	camera.Epochs, camera.LastEpoch, camera.PagedBefore = nil, 0, 0
 	camera.ExpiredBefore, camera.PrunedIntervals, camera.Revived = 0, nil, cluster.RevivedVideo{}
 	camera.Holds = convertSlice(camera.Holds, func(hold cluster.Hold) cluster.Hold {
-		hold.Stored = clock.Interval{}
+		hold.Stored, hold.IsEmpty = clock.Interval{}, false
 		return hold
 	})
 	slices.SortFunc(camera.Holds, func(a, b cluster.Hold) int { return strings.Compare(a.ID, b.ID) })

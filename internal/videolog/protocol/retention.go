@@ -31,7 +31,9 @@ func (r Retention) ListRetained(silentCount int, deletion LastDeletion) []clock.
 	// matters only where control has seen video: the rest of a hold can be a gap, which missing sequences seem to span.
 	retained := []clock.Interval{unexpired}
 	for _, hold := range r.Camera.Holds {
-		retained = append(retained, cmp.Or(hold.Stored, hold.Interval))
+		if !hold.IsEmpty {
+			retained = append(retained, cmp.Or(hold.Stored, hold.Interval))
+		}
 	}
 	return clock.MergeIntervals(retained)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -48,7 +47,7 @@ func TestHoldWithinAGapIsAvailableWithoutOneMember(t *testing.T) {
 	listing := protocol.NewListing(protocol.Request{Epoch: 1, Interval: gap}, cluster.Epoch{},
 		protocol.Watermark{Sequence: 20, Start: getTime(100), End: getTime(126)}, 2)
 	listing.Retention = protocol.Retention{
-		Camera:   &cluster.Camera{Holds: []cluster.Hold{{Interval: video, Stored: video}, {Interval: gap}}},
+		Camera:   &cluster.Camera{Holds: []cluster.Hold{{Interval: video, Stored: video}, {Interval: gap, IsEmpty: true}}},
 		Settings: cluster.Settings{ExpiryTime: getTime(200)},
 	}
 	listing.AddResponse("a", protocol.Response{
@@ -58,9 +57,9 @@ func TestHoldWithinAGapIsAvailableWithoutOneMember(t *testing.T) {
 			Run: segment.Run{Epoch: 1, First: 11, Last: 20, Start: getTime(116), End: getTime(126)}, Cause: cluster.CauseExpired,
 		},
 	})
-	knownbug.ExpectFailure(t, "hold-within-gap", func(t knownbug.T) {
-		for _, missing := range listing.ListMissing() {
-			require.NotEqual(t, cluster.CauseUnavailable, missing.Cause)
-		}
-	})
+	for _, missing := range listing.ListMissing() {
+		require.NotEqual(t, cluster.CauseUnavailable, missing.Cause)
+	}
+	listing.Retention.Camera.Holds[1].IsEmpty = false
+	require.Equal(t, cluster.CauseUnavailable, listing.ListMissing()[0].Cause, "no audit has seen the hold")
 }
