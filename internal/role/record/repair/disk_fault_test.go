@@ -75,6 +75,34 @@ func TestStoppedDrainedNodeDoesNotDelayTheRepairOfAnErasedDisk(t *testing.T) {
 	})
 }
 
+func TestStoppedDrainedNodeDelaysRepairAfterARestartButNotAfterARollback(t *testing.T) {
+	for isRolledBack, expectedCopyCount := range map[bool]int{false: 1, true: 2} {
+		runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+			copyDisk := func() *vfs.Memory {
+				c.members["b"].store.SetPolicy(volume.Policy{Record: volume.Record{Revision: time.Now().UnixMicro()}})
+				time.Sleep(2 * time.Second)
+				return c.members["b"].memory.Crash(nil)
+			}
+			c.putCamera("camera", 50, fourNodes)
+			c.storeRange("camera", 1, 20, "a", "b")
+			image := copyDisk()
+			c.storeRange("camera", 21, 50, "a", map[bool]string{false: "d", true: "b"}[isRolledBack])
+			c.updateNode("d", func(n *cluster.Node) { n.State = cluster.NodeDraining })
+			c.killMember("d")
+			c.startRepair("a", "b", "c")
+			time.Sleep(time.Minute)
+			if !isRolledBack {
+				image = copyDisk()
+			}
+			c.killMember("b")
+			c.openMember("b", image)
+			c.startRepair("b")
+			time.Sleep(10 * time.Second)
+			require.Equal(t, expectedCopyCount, c.countCopies("camera")[50])
+		})
+	}
+}
+
 func TestKeyframeOfAHoldIsRepairedWhereverTheHoldStarts(t *testing.T) {
 	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
 		c.settings.ExpiryTime = c.origin.Add(30 * time.Minute)

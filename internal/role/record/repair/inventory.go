@@ -55,6 +55,9 @@ type MemberInventory struct {
 	CapacityBytes  int64 `cbor:"CapacityBytes,omitempty"`
 	// LostCopiesAt is the latest time at which the node started with an empty disk or had a disk fault, or zero.
 	LostCopiesAt clock.Time `cbor:"LostCopiesAt,omitempty"`
+	// Offline reaches from the oldest control record that a disk had at the node's start to that start. A disk that was
+	// rolled back looks as if it had been offline since its image was taken.
+	Offline clock.Interval `cbor:"Offline,omitzero"`
 	// ExpiredSequence covers every segment that Runs omits because it has expired.
 	ExpiredSequence uint64 `cbor:"ExpiredSequence,omitempty"`
 	// Retained is what the node's last round found, or nil if that did not have to read the epoch's index.
@@ -79,6 +82,9 @@ func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInvent
 	for _, disk := range r.Store.GetStatus() {
 		if disk.WasEmpty {
 			common.LostCopiesAt = max(common.LostCopiesAt, r.startedAt)
+		}
+		if recordedAt := clock.Time(disk.RecoveredRevision * int64(time.Microsecond)); recordedAt != 0 {
+			common.Offline = clock.Interval{Start: min(recordedAt, cmp.Or(common.Offline.Start, recordedAt)), End: r.startedAt}
 		}
 		if disk.Failure != nil {
 			common.LostCopiesAt = r.GetTime()

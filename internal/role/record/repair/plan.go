@@ -258,7 +258,9 @@ func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange,
 // that may never have had the segment would then leave one copy.
 func (e *EpochInventory) hasLostCopiesSince(instant clock.Time) bool {
 	return slices.ContainsFunc(e.Members, func(member Member) bool {
-		return instant != 0 && (member.Inventory.LostCopiesAt > instant || member.Presence == Lost && member.Node.DownSince > instant)
+		offline := member.Inventory.Offline
+		return instant != 0 && (member.Inventory.LostCopiesAt > instant || offline.Start < instant && instant < offline.End ||
+			member.Presence == Lost && member.Node.DownSince > instant)
 	})
 }
 

@@ -51,6 +51,8 @@ type disk struct {
 
 	// Store.mutex guards the remaining fields.
 	started, wasEmpty bool
+	// recoveredRevision is that of the Record which the disk had when it was opened.
+	recoveredRevision int64
 	quota             int64
 	// spaceLimit is below quota while the file system has less space than the quota allows.
 	spaceLimit     int64

@@ -59,6 +59,7 @@ func (s *Store) RecordStored() <-chan struct{} { return s.recordStoredSignal }
 // attachRecord is called under Store.mutex.
 func (s *Store) attachRecord(d *disk, stored storedRecord) {
 	d.storedRevision, d.expiryCounterLimit = stored.Revision, stored.expiryCounterLimit
+	d.recoveredRevision = stored.Revision
 	d.volumeCounter = max(d.volumeCounter, stored.expiryCounterLimit)
 	if stored.Revision > s.recoveredRecord.Revision {
 		s.recoveredRecord = stored.Record

@@ -60,6 +60,8 @@ type DiskStatus struct {
 	IsOutOfSpace bool
 	// WasEmpty is true if the disk had no volume when it was opened.
 	WasEmpty bool
+	// RecoveredRevision is that of the Record which the disk had when it was opened, or zero.
+	RecoveredRevision int64
 }
 
 // GetStatus describes each disk, in the order of Options.Directories. It does no I/O.
@@ -80,7 +82,7 @@ func (d *disk) getStatus(now time.Time) DiskStatus {
 		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*volumeSize-min(volumeSize, preallocationStep), 0),
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
-		WasEmpty: d.wasEmpty,
+		WasEmpty: d.wasEmpty, RecoveredRevision: d.recoveredRevision,
 	}
 	if d.lastError == nil {
 		status.AvailableBytes = max(d.getAvailableBytes(), 0)
