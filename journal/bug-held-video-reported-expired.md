@@ -14,7 +14,8 @@ one member is silent. The list of unreachable video omits unheld time before the
 **Regression, found by the history tester, a model.** A hold that ended in a gap got 503 without any one member, once the later video had expired. Missing sequences are dated from the last listed segment, so
 they seemed to span the held part of the gap. With one silent member, only the part of a hold in which control has seen video now counts. Test: `TestHoldThatEndsInAGapIsAvailableWithoutOneMember`.
 
-**Still open** (`hold-within-gap`). A hold without any video has an empty `Stored`, as does one that control has not audited yet, so the reader answers 503 for both. Telling them apart needs a
-new field of the hold, which was not tried. `TestHoldWithinAGapIsAvailableWithoutOneMember` is expected to fail.
+**A hold within a gap.** A hold without any video has an empty `Stored`, as does one that control has not audited yet, so the reader answered 503 for both. An audit now sets `Hold.IsEmpty` once the interval has passed and
+every member has answered without video, and clears it when video appears. Until that audit, or if an earlier release drops the field, the answer stays 503. This was not run on real processes.
+Tests: `TestHoldWithinAGapIsAvailableWithoutOneMember`, `TestHoldIsEmptyOnlyOnceEveryMemberLacksVideoOfItsWholeInterval`.
 
 **Test.** `TestSilentMembersMayHaveHeldOrUnexpiredVideoThatAnotherHasDeleted`.

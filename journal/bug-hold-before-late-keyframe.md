@@ -17,5 +17,8 @@ That covers a reorder depth of 4 at any frame rate, and with segments of 1 s any
 
 **Tests.** `TestHoldThatStartsBeforeAKeyframeIsShownKeepsThePreviousGOP`, `TestRangeIsIgnoredIfTheGOPBeforeALateKeyframeMayHaveExpired`.
 
-**Still open** (`hold-with-deep-reordering`). Segment headers have no reorder depth, and a hold allows for four frames. Allowing for the 16 that the codecs permit would keep 12 s more for every hold,
-and was not tried. `TestHoldKeepsItsKeyframeAtAReorderDepthOfSix` is expected to fail.
+**Still open** (`hold-with-deep-reordering`). Segment headers have no reorder depth, and a hold allows for four frames.
+
+**Failed attempt.** Allowing for the 16 frames that the codecs permit kept the keyframe in the test. But a header does not tell 1 frame/s from 25, so every hold of every camera kept and repaired 12 s more of expired video, which
+five tests of ordinary holds reject. Admission would have to reserve 19 s for each hold instead of 7 s, and refuse short holds that fit today. An exact fix needs the delay in the stored header.
+`TestHoldKeepsItsKeyframeAtAReorderDepthOfSix` is expected to fail.

@@ -49,15 +49,35 @@ to a third lost 38 of its 46 earlier segments. None had exceeded its budget.
 **Cause.** A node took the mean rate of its own part of the video for that of the camera, and compared it with the current `bitrate_mbps`.
 
 **Fix.** The rewriting stays, since without it every camera loses video in these overloads. Excess now needs a proof: the node's own extents of one retention, each time counted once, add up to more than the budget.
-Only video between the process's first policy, or a later one that lowered the rate, and its latest policy counts or is evicted. A node that is cut off while a rate is both raised and lowered again misses that change.
+Only video between the process's first policy, or a later one that lowered the rate, and its latest policy counts or is evicted.
 
 **Runs,** one each. The camera with the lowered rate and its steady neighbors lost nothing. In the run with drains, the drains also split the over-rate cameras' video between nodes, so whole volumes were evicted:
 all 14 cameras within their budget had `disk_full` losses in about 20 s of their oldest video. That is more than the estimate cost there, and is what happened before the rewriting existed.
 
-**Cost, and still open** (`within-contract-fills-disks`). After a camera moves or a record node restarts, its excess is evicted only once one node has received a whole budget: at twice the rate, after half of the retention.
-Closing that needs each camera's recorded bytes and the history of its rate in control, which was not tried.
+**Cost, until the next section.** After a camera moved or a record node restarted, its excess was evicted only once one node had received a whole budget: at twice the rate, after half of the retention.
 
-**Tests.** `TestBusyPeriodOfACameraWithinItsBudgetIsNotExcess`, `TestVideoBeforeABitrateWasLoweredIsNotExcess`. `TestExcessThatIsSpreadOverNodesCostsOtherCamerasNoVideo` is expected to fail; it passed with the estimate.
+**Tests.** `TestBusyPeriodOfACameraWithinItsBudgetIsNotExcess`, `TestVideoBeforeABitrateWasLoweredIsNotExcess`.
 
 **Repair's backlog during an overload.** The tester saw `repair_failing` persist. In a run with 22 of 36 cameras at 1.9 times their rate for 55 s and a retention of 50 s, only those 22 had losses. The backlog reached 13 MB,
 and it and the warning ended within 33 s of the overload. Each node evicts by itself, so that video does have one copy and no space for another. The report is true, and was left as it is.
+
+## Excess that was spread over nodes
+
+The storage fixer, a model, found it in the run with drains above. The tester's script printed OK there, because it compared only listed segments and ignored `/losses`.
+
+**Cause.** No node had a whole budget of any camera, so none could prove excess. A restart also forgot since when a rate was declared. And a node that was cut off while a rate was raised and lowered again
+saw no change, and took video within the raised rate for excess.
+
+**Fix.** A node with under 10% of a disk available asks the other record nodes for their bytes of the cameras that average above their rate on any node, in runs of 1/256 of the retention. It adds up
+the runs that do not overlap, so a second copy, a silent node and an old answer can only lower the sum. Control sends record nodes the time of a camera's last declaration. That dates the rate after a restart
+or a move. If it follows the node's previous policy, the time between the two is not counted. A policy proves a rate only up to its commit, so neither a delay nor the node's own clock extends the proof.
+
+**Options.** Bytes and rate history in control would need new replicated state that an earlier leader drops. Both new inputs are optional, and without them a node counts as before.
+
+**Runs,** one each. With drains, and `/losses` checked, none of the 14 cameras within their budget had a loss. The camera with the lowered rate lost nothing.
+
+**Cost.** While disks are nearly full, each such node calls every record node once per 1/1024 of the retention, at most once a second. That was not measured on a large cluster.
+
+**Still open** (`within-contract-fills-disks`). The busy disk above, and video that cannot be proved to be excess: it is on silent nodes, or precedes a lowering of the rate or, on a restarted node, any change of the camera.
+
+**Tests.** `TestExcessThatIsSpreadOverNodesCostsOtherCamerasNoVideo`, `TestCopiesOnAPeerAreNotCountedTwice`, `TestVideoOfARateThatWasRaisedAndLoweredUnseenIsNotExcess`, `TestDelayedPolicyProvesNoRateAfterItsCommit`.
