@@ -6,10 +6,9 @@ removed node that ran had no Undrain. Without a quorum, a running control node w
 **Cause.** The state outranked liveness, and an unknown control node was reported as not alive.
 
 **Fix.** Liveness comes first, control nodes are "Unknown" without a leader, and the buttons follow from one function. A decommission reads
-the status again and stops if the node's liveness differs from the dialog's text. A node that is declared down between those two requests is
-still declared dead; the gateway separately refuses, without `force`, what it knows to be unsafe.
+the status again and stops if the node's liveness differs from the dialog's text. A node that was marked down between those two requests was
+still declared dead, so the request now has `if_alive`, which the control leader checks as it applies the change.
 
-**Test.** `web/src/cluster/node-summary.test.ts`. `web/e2e/decommission.test.ts` has the second read, and the remaining race as the
-expected failure `decommission-of-dying-node`. Only the control leader can close it, with the expected liveness as a condition of the request. That was not attempted.
+**Test.** `web/src/cluster/node-summary.test.ts`. `web/e2e/decommission.test.ts` kills a node before each of the two requests. The second case failed without `if_alive`.
 
-**Cost.** None.
+**Cost.** A new optional parameter and control field. A gateway or leader of an earlier release ignores them, and has only the second read.

@@ -212,6 +212,14 @@ func (c *Client) ForceDecommission(ctx context.Context, name string) error {
 	return err
 }
 
+// DecommissionIfAlive is Decommission, or ForceDecommission if isForced, unless that would declare the node dead.
+func (c *Client) DecommissionIfAlive(ctx context.Context, name string, isForced bool) error {
+	_, err := c.call(ctx, Request{
+		SetNodeState: &NodeStateRequest{Node: name, State: cluster.NodeDecommissioning, IsForced: isForced, RequiresAlive: true},
+	})
+	return err
+}
+
 // MarkRemoved declares that a node which is decommissioning or down holds no data any more.
 func (c *Client) MarkRemoved(ctx context.Context, name string) error {
 	return c.setNodeState(ctx, name, cluster.NodeRemoved)

@@ -157,6 +157,8 @@ type NodeStateRequest struct {
 	State cluster.NodeState `cbor:"State"`
 	// IsForced decommissions the node although the others lack the capacity for the admitted cameras.
 	IsForced bool `cbor:"IsForced,omitempty"`
+	// RequiresAlive refuses a request that would declare the node dead. A leader of an earlier release ignores it.
+	RequiresAlive bool `cbor:"RequiresAlive,omitempty"`
 }
 
 // RecoverRequest merges objects from a backup, or from a view that is newer than the control state.

@@ -53,6 +53,9 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	var err *controlclient.Error
 	isDownWithVideo := (node.Role == cluster.RoleRecord || node.Role == cluster.RoleCapture) && node.DownSince != 0
 	switch {
+	case request.RequiresAlive && isDownWithVideo && node.State != cluster.NodeRemoved:
+		err = controlclient.ErrConflict.WithMessage("node %q is down, so a decommission would declare it dead: start it, "+
+			"or request the decommission again", node.Name)
 	case node.State == cluster.NodeDecommissioning && request.State == node.State && isDownWithVideo:
 	case node.State == request.State, node.State == cluster.NodeRemoved && request.State == cluster.NodeDecommissioning:
 		return nil

@@ -12,13 +12,18 @@ type nodeInput struct {
 }
 
 type decommissionInput struct {
-	Name  string `path:"name" maxLength:"256" doc:"Node name."`
-	Force bool   `query:"force" doc:"Proceed although the other nodes lack the capacity for the admitted cameras."`
+	Name    string `path:"name" maxLength:"256" doc:"Node name."`
+	Force   bool   `query:"force" doc:"Proceed although the other nodes lack the capacity for the admitted cameras."`
+	IfAlive bool   `query:"if_alive" doc:"Answer 409 instead of declaring a node dead that is down."`
 }
 
 func (s *server) decommissionNode(call *request, input *decommissionInput) (*noContent, error) {
 	decommission := s.control.Decommission
-	if input.Force {
+	if input.IfAlive {
+		decommission = func(ctx context.Context, name string) error {
+			return s.control.DecommissionIfAlive(ctx, name, input.Force)
+		}
+	} else if input.Force {
 		decommission = s.control.ForceDecommission
 	}
 	if err := decommission(call, input.Name); err != nil {

@@ -71,8 +71,8 @@ export const createPlaybackLink = (id: string, interval?: Interval) =>
     },
   );
 
-export const updateNode = (name: string, action: NodeAction, force?: true) =>
-  requestJson<unknown>('POST', encodePath`/nodes/${name}/${action}`, { parameters: { force } });
+export const updateNode = (name: string, action: NodeAction, parameters?: { force?: true; if_alive?: true }) =>
+  requestJson<unknown>('POST', encodePath`/nodes/${name}/${action}`, { parameters });
 
 /** Without confirm, a change that deletes video fails with status 409 and a message that says how much. */
 export const setRetention = (retention: string, confirm: boolean) =>

@@ -29,7 +29,7 @@ function decommissionNode({ name, alive }: ClusterNode): Promise<void> {
       throw new Error(
         `${name} is now ${alive ? 'down' : 'up'}, which changes the effect. Cancel, and select Decommission again.`,
       );
-    await updateNode(name, 'decommission', force || undefined);
+    await updateNode(name, 'decommission', { force: force || undefined, if_alive: alive || undefined });
   });
 }
 
