@@ -238,18 +238,15 @@ func TestCutOffGatewayServesNoOutdatedCameraBeforeItDetectsTheCut(t *testing.T) 
 	f.putCamera("a", "")
 	isolated := f.startGateway(t, "gateway-1")
 	defer isolated.blockTraffic()
-	var status, attemptCount int
-	waitUntil(t, "a request ends before the gateway has lost the leader", func() bool {
+	status := http.StatusServiceUnavailable
+	// On a busy host an attempt can outlast the detection, so only a 503 in each counts.
+	for attempt := 0; attempt < 5 && status == http.StatusServiceUnavailable; attempt++ {
 		isolated.blockTraffic()
-		if isolated.server.syncView() != nil {
-			return false
-		}
+		waitUntil(t, "the gateway reaches the leader", func() bool { return isolated.server.syncView() == nil })
 		isolated.blockTraffic("control-0")
-		attemptCount++
-		f.putCamera("a", "site-"+strconv.Itoa(attemptCount))
+		f.putCamera("a", "site-"+strconv.Itoa(attempt))
 		status = isolated.get("/cameras/a").status
-		return isolated.server.control.IsConnected()
-	})
+	}
 	knownbug.ExpectFailure(t, "cut-off-gateway-lists", func(t knownbug.T) {
 		require.Equal(t, http.StatusServiceUnavailable, status)
 	})
