@@ -34,7 +34,7 @@ moves no camera and accepts no change.
 time. While its heartbeats fail, an unsynchronized capture node now asks its gateways, control nodes and record subset for their time. The same alert is then right to 0.01 s, and the
 node no longer reconnects when control returns. Nodes of `050efbe` do not answer. `TestCaptureNodeWithoutALeaderTakesTheClockOfASynchronizedPeer` shows it.
 
-**Still open.** An alert that is raised before the node reaches any synchronized node has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); holding it until control answers would stop alerts in an outage of control. Wall clocks that agree on a future time at a cold start are
+**Still open.** An alert that is raised before the node reaches any synchronized node has the machine's own time (`TestAlertBeforeTheFirstHeartbeatGetsTheClusterTime`); an attempt that held such alerts and shifted them at the first synchronization passed that test, but a node without the cluster time then raised none (`TestEachObjectRaisesOneAlert` failed), which is every node after a cold start without control. Wall clocks that agree on a future time at a cold start are
 indistinguishable from downtime. The control developer, a model, tried stepping back once most clocks are corrected, on real processes that had started 10 minutes ahead.
 Revisions and the log's end stay in the future, so new video was still 583 s ahead instead of 599 s. It was also compressed to half its duration, with 32 false gaps. It was not kept.
 

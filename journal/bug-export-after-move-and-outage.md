@@ -19,6 +19,7 @@ arrived for `stallThreshold`, the writer raises its import floor on request. `Ap
 **Second cause.** With that fix alone, one camera still got 503 for its whole outage. The new owner's copy of the log's last frame ended 2 ms later, so its `ReceivedUntil`
 stayed past the log. The gateway now ignores up to 100 ms that the owner has discarded: that is the answer it already gave when the offset had the other sign.
 
-**Open.** A larger offset still gives 503 until the camera returns. Ignoring any discarded video is the failed attempt above, which was not repeated after the
-likely cause of its growth was fixed (bug-export-omits-standby-frames.md).
+**Open.** A larger offset still gives 503 until the camera returns. Ignoring any discarded video is the failed attempt above. Repeated after the likely cause of its
+growth was fixed, it had no 503 and no growth in one real run of four moves with 32 cameras. It was still not kept: the export would rely on the other holders' reports, which
+have two open omissions (`export-omits-standby-frames`, `former-owner-spool`), so a 503 could become a 200 that lacks frames.
 `TestFileIsServedOnceTheOwnerHasDiscardedItsCopyOfTheLastFrames` shows both, the latter as an expected failure.

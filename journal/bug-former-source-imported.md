@@ -34,5 +34,10 @@ A user who also has the former site is not limited. A filter for each segment wo
 **Tests.** `TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL` and `TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource`. `TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse` checks the end that readers use.
 
 **Still open** as `unfenced-writer-keeps-old-source`, as the reviewer, a model, pointed out: after a removal, or a change of `main_url` within a site, that video is stored and served.
-Refusing it would stop recording in every outage of control, and deleting it would lose acknowledged video. A filter in each read path was not tried.
-`TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource` is expected to fail; it checks the log, so such a filter would need a test at the gateway.
+The cut-off nodes get the same messages as in an outage of control, in which they must acknowledge, and acknowledged video must stay readable. So only readers could differ.
+
+**Failed attempt.** The control developer, a model, made gateways hide from every user the part of an earlier epoch after a change. The cut-off writer's segment then left the list,
+after a removal and after a change of URL. So did that of a healthy writer, which keeps its epoch at a change of URL: the state does not say which source a stored segment has.
+A rollover at each change would separate the two, but the filter would still hide acknowledged video from everyone, also when the new URL names the same device, and
+`TestNewSiteReadsNoVideoOfAWriterThatMissedTheChangeOfURL` failed on that. It was not kept.
+`TestWriteQuorumThatIsCutOffFromControlStoresNoVideoOfAFormerSource` is expected to fail.

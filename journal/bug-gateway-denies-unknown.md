@@ -17,6 +17,8 @@ History 9, J23 and J33, from the audits and the history tester, all models.
   answering through a leader's pause and the loss of all control machines, in at most 1.02 s, and an isolated gateway answered 503 from its first request.
 - **Remaining (`cut-off-gateway-lists`):** a room with half of the record nodes gets the same messages whether the other room is lost or cut off. In the first case the console must
   keep its camera list, so no rule serves both. Two tests share that setup.
+- **A single camera** is outdated for the 3 s until the leader counts as lost. Confirming it like a list removed that, but 200 sequential reads took 9.0 s instead of 0.08 s, so it was
+  not kept. `TestCutOffGatewayServesNoOutdatedCameraBeforeItDetectsTheCut` is expected to fail.
 - **Cost:** those 503s, also after the loss of control with most record nodes; up to 20 reads a second at the leader for each gateway, which limits a
   sequential client to that rate; and three calls a second for each gateway without a leader.
 - **Tests:** those of `role/gateway/view_test.go`.

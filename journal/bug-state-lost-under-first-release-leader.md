@@ -33,6 +33,9 @@ lacks them until then. For a site that was a leak, so gateways and the leader no
 can be missing (`TestChangeOfSiteIsRefusedWhileAControlNodeHasTheFirstRelease`). A loss cannot be refused, so a gateway can still lack a new one while the old node leads
 (`first-release-upgrade`).
 
+**Failed attempt** for that loss: a gateway whose route has that release watched an upgraded control node instead. In the model it had the loss within 2 s. But heartbeats no longer
+tested the watch's node: cut off from it, the gateway counted as connected and missed a new camera, as it would a revocation. It was not kept.
+
 **Cost.** A second key in each change of a camera, until the control nodes are upgraded.
 
 **Tests.** `TestLossesAndReleasedHoldsSurviveALeaderOfTheFirstRelease` and `TestViewKeepsTheFieldsThatAControlNodeOfTheFirstReleaseDoesNotSend`.

@@ -37,7 +37,7 @@ because it releases its bytes at once.
 | --- | --- |
 | `TCP_RTO_MAX_MS` of 1 s | Chosen. It covers every node connection (etcd's came later, below), but needs Linux 6.15. |
 | Resend a query once when its connection fails, and wait at least 1.5 s for a required answer | Chosen too. |
-| A user timeout of 2 s | Portable, but it would close connections to congested and paused nodes. Not built. |
+| A user timeout of 2 s | Portable, and it bounds the interval. Tried later for `slow-heal-on-old-kernels`, and not kept: a connection whose peer had stopped reading was closed after 2.3 s instead of 10.3 s, so a short pause or disk stall would fail its writes. |
 | Always wait 5 s for a required answer | Portable, but every read during a real outage would take 5 s. Not built. |
 
 The audit with `-faults 'partition.*/gateway' -seed 21 -cameras 6`, 11 faults, with a log line added; the three changes
