@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	nodeActive  = string(cluster.NodeActive)
-	nodeRemoved = string(cluster.NodeRemoved)
+	nodeActive   = string(cluster.NodeActive)
+	nodeDraining = string(cluster.NodeDraining)
+	nodeRemoved  = string(cluster.NodeRemoved)
 
 	statusPollInterval = 250 * time.Millisecond
 	progressInterval   = 5 * time.Second
@@ -34,7 +35,8 @@ type DrainCommand struct{ NodeTransition }
 
 // Run waits until the nodes capture no camera and take no writes.
 func (c *DrainCommand) Run(ctx context.Context, s *Session) error {
-	return c.runTransition(ctx, s, s.DrainNode, "drained and can be stopped", func(node api.Node) bool {
+	selectChanged := func(nodes []api.Node) []api.Node { return omitRemovedRoles(nodes, true) }
+	return c.runTransition(ctx, s, selectChanged, s.DrainNode, "drained and can be stopped", func(node api.Node) bool {
 		return node.State != nodeActive && node.CameraCount == 0
 	})
 }
@@ -44,7 +46,8 @@ type UndrainCommand struct{ NodeTransition }
 
 // Run lets the nodes take work again.
 func (c *UndrainCommand) Run(ctx context.Context, s *Session) error {
-	return c.runTransition(ctx, s, s.UndrainNode, "active", func(node api.Node) bool { return node.State == nodeActive })
+	selectChanged := func(nodes []api.Node) []api.Node { return omitRemovedRoles(nodes, false) }
+	return c.runTransition(ctx, s, selectChanged, s.UndrainNode, "active", func(node api.Node) bool { return node.State == nodeActive })
 }
 
 // DecommissionCommand is `faircam decommission`.
@@ -60,16 +63,25 @@ func (c *DecommissionCommand) Run(ctx context.Context, s *Session) error {
 	if c.Force {
 		begin = s.ForceDecommissionNode
 	}
-	return c.runTransition(ctx, s, begin, outcome, func(node api.Node) bool {
+	return c.runTransition(ctx, s, slices.Clone, begin, outcome, func(node api.Node) bool {
 		return node.State == nodeRemoved
 	})
 }
 
-func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin func(context.Context, string) error,
-	outcome string, isDone func(api.Node) bool) error {
-	nodes, err := findNodes(ctx, s, t.Target)
+func (t *NodeTransition) runTransition(ctx context.Context, s *Session, selectChanged func([]api.Node) []api.Node,
+	begin func(context.Context, string) error, outcome string, isDone func(api.Node) bool) error {
+	found, err := findNodes(ctx, s, t.Target)
 	if err != nil {
 		return err
+	}
+	nodes := selectChanged(found)
+	isOmitted := func(node api.Node) bool {
+		return !slices.ContainsFunc(nodes, func(changed api.Node) bool { return changed.Name == node.Name })
+	}
+	for _, node := range found {
+		if isOmitted(node) {
+			printNote("%s stays removed. `faircam undrain %s` takes it back.", node.Name, node.Name)
+		}
 	}
 	for index, node := range nodes {
 		if err := begin(ctx, node.Name); err != nil && index > 0 {
@@ -82,16 +94,27 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, begin fu
 	if t.NoWait {
 		outcome, isDone = "changing its state; see `faircam status`", func(api.Node) bool { return true }
 	}
-	if nodes, err = t.waitForNodes(ctx, s, isDone); err != nil {
+	found, err = t.waitForNodes(ctx, s, func(node api.Node) bool { return isOmitted(node) || isDone(node) })
+	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(nodes, func(node api.Node) bool {
-		return node.State == nodeRemoved && node.Role == string(cluster.RoleCapture) && !node.Alive
+	if slices.ContainsFunc(found, func(node api.Node) bool {
+		return !isOmitted(node) && node.State == nodeRemoved && node.Role == string(cluster.RoleCapture) && !node.Alive
 	}) {
 		outcome = "removed. Its capture node is down, and its spool may have the only copy of some video: if the machine " +
 			"still works, start it, undrain it and repeat this command before you erase it"
 	}
-	return s.printResult(nodes, "%s is %s.", t.Target, outcome)
+	return s.printResult(found, "%s is %s.", t.Target, outcome)
+}
+
+// omitRemovedRoles returns a machine's nodes without the removed ones, if the machine is in use without them. Otherwise an
+// undrain reverts the machine's decommission, which can have stopped at any node.
+func omitRemovedRoles(nodes []api.Node, isDrain bool) []api.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node api.Node) bool {
+		return node.State == nodeRemoved && slices.ContainsFunc(nodes, func(other api.Node) bool {
+			return other.State == nodeDraining || other.State == nodeActive && (isDrain || other.Alive && !node.Alive)
+		})
+	})
 }
 
 // findNodes returns the nodes that target names, of which there is at least one.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"os/user"
-	"strconv"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -15,10 +14,11 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 const (
-	serviceUser = "faircam"
+	serviceUser = node.ServiceUser
 	caFileName  = "ca.pem"
 	// The service's user must enter the directories that root creates. Files with secrets set their own mode.
 	installUmask = 0o022
@@ -38,13 +38,8 @@ func (l Layout) getAccount(ctx context.Context) (account, error) {
 			return account{}, fmt.Errorf("create the user %q, or give --directory: %w", serviceUser, err)
 		}
 	}
-	found, err := user.Lookup(serviceUser)
-	if err != nil {
-		return account{}, err
-	}
-	userID, userError := strconv.Atoi(found.Uid)
-	groupID, groupError := strconv.Atoi(found.Gid)
-	return account{userID, groupID}, errors.Join(userError, groupError)
+	userID, groupID, err := node.LookupAccount(serviceUser)
+	return account{userID, groupID}, err
 }
 
 func runProgram(ctx context.Context, name string, arguments ...string) error {
@@ -138,7 +133,7 @@ func (o *MachineOptions) createNodeDirectories(owner account, dataDirectory stri
 			return err
 		}
 		if o.isSystem() {
-			if err := os.Chown(directory, owner.userID, owner.groupID); err != nil {
+			if err := node.TransferDirectory(directory, owner.userID, owner.groupID); err != nil {
 				return err
 			}
 		}

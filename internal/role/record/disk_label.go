@@ -9,6 +9,8 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
+	"os/user"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -182,9 +184,28 @@ func (c *formatDiskCommand) Run() error {
 		return fmt.Errorf("%s has a label or video, so it is not a new disk: to discard that, delete its files first",
 			c.Directory)
 	}
+	if err := transferNewDisk(c.Directory, node.ServiceUser); err != nil {
+		return err
+	}
 	if err := vfs.ReplaceFile(fileSystem, filepath.Join(c.Directory, formatMarkerName)); err != nil {
 		return err
 	}
 	_, err = fmt.Printf("The record node uses %s as a new disk from its next start.\n", c.Directory)
 	return err
+}
+
+// transferNewDisk gives userName a directory that belongs to root, as a new file system does. Only a system installation
+// has that user.
+func transferNewDisk(directory, userName string) error {
+	info, err := os.Stat(directory)
+	if err != nil || os.Geteuid() != 0 || node.GetOwnerID(info) != 0 {
+		return err
+	}
+	userID, groupID, err := node.LookupAccount(userName)
+	if errors.As(err, new(user.UnknownUserError)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return node.TransferDirectory(directory, userID, groupID)
 }
