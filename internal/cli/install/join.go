@@ -18,7 +18,7 @@ type JoinCommand struct {
 	Token          string         `arg:"" env:"FAIRCAM_JOIN_TOKEN" help:"Token from 'faircam init' or 'faircam join-token'."`
 	Roles          []cluster.Role `required:"" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}."`
 	Server         []string       `placeholder:"HOST:PORT" help:"Join address of a control node. Default: the one in the token."`
-	Replace        bool           `help:"Take over the node names of a failed machine that had this name and another address."`
+	Replace        bool           `help:"Take over the node names of a failed machine that had this name and another address, and revoke its certificates for them."`
 	MachineOptions `embed:""`
 	JSON           bool `help:"Print the result as JSON."`
 }

@@ -100,7 +100,7 @@ func (c *Client) FetchGeneration(ctx context.Context, kind, key string) (pki.Gen
 
 // RevokeJoinTokens invalidates every join token issued so far.
 func (c *Client) RevokeJoinTokens(ctx context.Context) error {
-	return c.advanceGeneration(ctx, JoinRevocationKind, JoinRevocationKey)
+	return AdvanceGeneration(ctx, c.call, c.env.Clock.Now().Std(), JoinRevocationKind, JoinRevocationKey)
 }
 
 // RevokeNode invalidates every certificate issued so far for a node name. It first revokes the join tokens,
@@ -109,19 +109,25 @@ func (c *Client) RevokeNode(ctx context.Context, name string) error {
 	if err := c.RevokeJoinTokens(ctx); err != nil {
 		return err
 	}
-	return c.advanceGeneration(ctx, NodeRevocationKind, name)
+	return AdvanceGeneration(ctx, c.call, c.env.Clock.Now().Std(), NodeRevocationKind, name)
 }
 
-// advanceGeneration uses the cluster time, so that the result also exceeds the generations that a restored
-// backup lacks.
-func (c *Client) advanceGeneration(ctx context.Context, kind, key string) error {
+// AdvanceGeneration raises a generation to at least that of clusterTime, so that the result also exceeds the generations
+// that a restored backup lacks. execute sends a request to control.
+func AdvanceGeneration(ctx context.Context, execute func(context.Context, Request) (Response, error), clusterTime time.Time,
+	kind, key string) error {
 	for {
-		current, err := c.FetchDocument(ctx, kind, key)
-		if err != nil && !errors.Is(err, ErrNotFound) {
+		document := Document{Kind: kind, Key: key}
+		response, err := execute(ctx, Request{FetchDocument: &document})
+		current, err := DecodeGeneration(response, err)
+		if err != nil {
 			return err
 		}
-		next := max(pki.ParseGeneration(string(current.Value))+1, pki.NewGeneration(c.env.Clock.Now().Std()))
-		if _, err = c.PutDocument(ctx, kind, key, []byte(next.String()), current.Revision); !errors.Is(err, ErrConflict) {
+		if response.Document != nil {
+			document.Revision = response.Document.Revision
+		}
+		document.Value = []byte(max(current+1, pki.NewGeneration(clusterTime)).String())
+		if _, err = execute(ctx, Request{PutDocument: &document}); !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}

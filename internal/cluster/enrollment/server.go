@@ -85,15 +85,10 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 	if err := verifyToken(authority, token, machine.Roles, s.env.Clock.Now().Std()); err != nil {
 		return membership, http.StatusForbidden, err
 	}
-	state, err := s.fetchState(request.Context(), machine)
+	verified, _ := parseToken(token)
+	state, status, err := s.claimNodeNames(request.Context(), machine, verified.Grant.Generation)
 	if err != nil {
-		return membership, http.StatusServiceUnavailable, err
-	}
-	if verified, _ := parseToken(token); verified.Grant.Generation < state.tokenGeneration {
-		return membership, http.StatusForbidden, errRevokedToken
-	}
-	if err := checkNodeNames(machine, state.nodes); err != nil {
-		return membership, http.StatusConflict, err
+		return membership, status, err
 	}
 	membership = describeControlNodes(state.nodes, GetNodeName(machine.Name, cluster.RoleControl))
 	if len(membership.ControlAddresses) == 0 {
@@ -106,6 +101,38 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 	return membership, http.StatusOK, nil
 }
 
+// claimNodeNames revokes the certificates of the nodes that machine replaces, so that a machine which returns cannot
+// act under their names. It returns the state after that.
+func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGeneration pki.Generation) (joinState, int, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
+	defer cancel()
+	revokedNames := map[string]bool{}
+	for {
+		state, err := s.fetchState(ctx, machine)
+		if err != nil {
+			return state, http.StatusServiceUnavailable, err
+		}
+		if tokenGeneration < state.tokenGeneration {
+			return state, http.StatusForbidden, errRevokedToken
+		}
+		replacedNames, err := checkNodeNames(machine, state.nodes)
+		if err != nil {
+			return state, http.StatusConflict, err
+		}
+		replacedNames = slices.DeleteFunc(replacedNames, func(name string) bool { return revokedNames[name] })
+		if len(replacedNames) == 0 {
+			return state, http.StatusOK, nil
+		}
+		for _, name := range replacedNames {
+			revokedNames[name] = true
+			if err := controlclient.AdvanceGeneration(ctx, s.executeRequest, s.env.Clock.Now().Std(),
+				controlclient.NodeRevocationKind, name); err != nil {
+				return state, http.StatusServiceUnavailable, err
+			}
+		}
+	}
+}
+
 // joinState is the part of the control state on which one join depends.
 type joinState struct {
 	nodes           []cluster.Node
@@ -116,8 +143,6 @@ type joinState struct {
 // fetchState reads the generation of tokens last, and the revocation of a node raises it first. A token
 // from before that revocation therefore never obtains a certificate of the new generation.
 func (s *server) fetchState(ctx context.Context, machine Machine) (joinState, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
-	defer cancel()
 	response, err := s.executeRequest(ctx, controlclient.Request{FetchNodes: true})
 	if err != nil {
 		return joinState{}, err
@@ -161,8 +186,9 @@ func describeControlNodes(nodes []cluster.Node, joiningName string) (membership 
 	return membership
 }
 
-// checkNodeNames stops a machine with a duplicate host name from taking over another's nodes.
-func checkNodeNames(machine Machine, nodes []cluster.Node) error {
+// checkNodeNames stops a machine with a duplicate host name from taking over another's nodes. It returns the names
+// that machine takes from a failed one.
+func checkNodeNames(machine Machine, nodes []cluster.Node) (replacedNames []string, err error) {
 	for _, member := range nodes {
 		if !slices.ContainsFunc(machine.Roles, func(role cluster.Role) bool {
 			return GetNodeName(machine.Name, role) == member.Name
@@ -171,15 +197,17 @@ func checkNodeNames(machine Machine, nodes []cluster.Node) error {
 		}
 		switch host, _, _ := net.SplitHostPort(member.Address); {
 		case member.State == cluster.NodeRemoved || member.State == cluster.NodeDecommissioning:
-			return fmt.Errorf("node %q is %s: run `faircam undrain %[1]s` first, or choose another --machine", member.Name,
+			return nil, fmt.Errorf("node %q is %s: run `faircam undrain %[1]s` first, or choose another --machine", member.Name,
 				member.State)
 		case host == machine.Hosts[0]:
 		case member.DownSince == 0:
-			return fmt.Errorf("node %q is running at %s: choose another --machine", member.Name, member.Address)
+			return nil, fmt.Errorf("node %q is running at %s: choose another --machine", member.Name, member.Address)
 		case !machine.Replace:
-			return fmt.Errorf("node %q is registered at %s and is down: add --replace if this machine replaces that one, or "+
+			return nil, fmt.Errorf("node %q is registered at %s and is down: add --replace if this machine replaces that one, or "+
 				"choose another --machine", member.Name, member.Address)
+		default:
+			replacedNames = append(replacedNames, member.Name)
 		}
 	}
-	return nil
+	return replacedNames, nil
 }

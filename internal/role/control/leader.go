@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -194,9 +193,10 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 	} else {
 		err = l.commitChanges(ctx)
 	}
-	// Raft checks no revocation, but refuses a removed member. Only a leaving control node can be revoked.
-	if err == nil && slices.ContainsFunc(batch, isNodeRevocation) {
-		err = l.removeLeavingMembers(ctx)
+	for _, pending := range batch { // Raft checks no revocation, but refuses a removed member.
+		if err == nil && isNodeRevocation(pending) {
+			err = l.removeMember(ctx, pending.request.PutDocument.Key)
+		}
 	}
 	for _, pending := range batch {
 		pending.response.Revision = l.controller.header.Revision
@@ -209,7 +209,8 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 }
 
 func isNodeRevocation(pending *pendingRequest) bool {
-	return pending.request.PutDocument != nil && pending.request.PutDocument.Kind == controlclient.NodeRevocationKind
+	document := pending.request.PutDocument
+	return document != nil && document.Kind == controlclient.NodeRevocationKind && pending.response.Err == nil
 }
 
 // commitVerdicts first proves that this leader still receives from a quorum. A leader that can send but
@@ -251,10 +252,15 @@ func (l *leader) commitChanges(ctx context.Context) error {
 func (l *leader) removeLeavingMembers(ctx context.Context) (err error) {
 	for name := range l.replica.member.ListMembers() {
 		if isLeaving(l.controller.nodes[name]) {
-			attempt, cancel := context.WithTimeout(ctx, commitTimeout)
-			err = errors.Join(err, l.replica.member.RemoveMember(attempt, name))
-			cancel()
+			err = errors.Join(err, l.removeMember(ctx, name))
 		}
 	}
 	return err
+}
+
+// removeMember has no effect if etcd has no member with that name.
+func (l *leader) removeMember(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	return l.replica.member.RemoveMember(ctx, name)
 }

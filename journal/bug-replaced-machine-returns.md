@@ -1,0 +1,14 @@
+# A machine that returned after `join --replace` acted under its former names
+
+**Found by** the operator tester, a model, in three forms. A returning record machine took its name back at the next election, and acknowledged segments vanished from the lists.
+A returning control machine and its replacement evicted each other from Raft until one crash ended the quorum. A returning capture machine recorded and alerted beside its replacement.
+
+**Cause.** Both machines had valid certificates for one name. Only the leader's memory told them apart, and only for heartbeats.
+
+**Fix.** The join server revokes the certificates of each name that a machine takes from another address, and then issues the new ones. It leaves the join tokens valid, and checks the caller's token again
+afterwards, so that a simultaneous revocation still wins. The leader removes the Raft member of any revoked name, because Raft checks no generation. No format changed.
+
+**Cost.** A machine that was replaced by mistake needs `faircam stop` and `faircam join --replace` to return. Its spool and video stay on its disks until then. A join server of an earlier release revokes nothing.
+A cloned machine has the original's certificate, so it is still refused only while the leader hears the original.
+
+**Test.** `TestReplacedMachineCannotUseItsNamesAgain` fails without the revocation, and without the removal. The tester's three scripts print OK, one run each.
