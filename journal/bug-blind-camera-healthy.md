@@ -25,4 +25,8 @@ concentrated in under 1% of the cells now discards them. A wider change of under
 **Cost.** Up to 144 kB for each camera, instead of 58. With text, a blur of 4 pixels and a flipped `hazard-line` are still missed in one
 clip each.
 
+**Failed attempt for a turn behind text** (`frozen-picture-unrecognized`). Each edge map was capped at its upper quartile before the correlation. With a line of text,
+four flips of the two clips then gave 0.35, -0.02, 0.41 and 0.34 instead of 0.50, 0.17, 0.80 and 0.68, so the same three stayed above the limit of 0.3. A drawn train
+across `campus` fell from 0.49 to 0.29 without text, so no limit separates the two. `TestTurnBehindTextIsRecognized` is the expected failure.
+
 **Tests.** `TestCauseBeginsAfterDelayAndEnds`, `TestBlinkingLampIsNotFrozen`, `TestNewLaneAcceptsNoTurnedAwayView`.

@@ -20,7 +20,10 @@ Requiring a vacated origin did not remove that alert; limiting one step to two f
 component without such strokes is now an object after a second at rest. Of 36 figures of 8x20 pixels drawn into the margins of both clips, 32 alert instead of
 none. 48 clocks and counters (three fonts, two sizes, with and without seconds) still raise no alert. Four strips of `campus` in the margins give 88 alerts, as before.
 
-**What remains.** A flat shape, or one beside high-contrast detail, looks like a changed character. Zones avoid that.
+**A lying person.** A flat component now counts likewise if it has no strokes inside and keeps its width. Without those two conditions, a word that scrolled into view alerted.
+32 drawn clocks, counters and blinking labels of 8 to 22 pixels raise no alert in 40 s. A solid flat icon that appears in the margin now does.
+
+**What remains.** A square shape, or one beside high-contrast detail, looks like a changed character. Zones avoid that.
 
 **Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`, `TestNarrowDigitThatStaysBesideOthersIsText`, and
-`TestMarginWithoutZonesTellsPeopleFromText`, in which the lying person is an expected failure.
+`TestMarginWithoutZonesTellsPeopleFromText`, in which the person beside a clock is an expected failure.

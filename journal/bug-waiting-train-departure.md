@@ -23,5 +23,16 @@ with the floor, and tell a departure from an occlusion.
 
 **A short stop is enough if the train starts slowly.** Another tester, a model, let a drawn train wait for 6 s and depart at 4 to 8 pixels/s^2: 3 of 4 cameras raised 21 false
 alerts each, as on `050efbe`, and none did from 16 pixels/s^2. By reading, `compareAppearance` keeps the train static until two fifths of its columns change, and
-`subtractObject` meanwhile leaves each shifted window edge as an object. No fix was tried yet for this trigger.
-`TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert` is its expected failure, with 13 false alerts at 10 pixels/s.
+`subtractObject` meanwhile leaves each shifted window edge as an object.
+
+**Partial fix.** If more than four runs of a static train's columns change, the analyzer looks for a horizontal shift that halves the changed cells, and drops each component that the shift
+explains to nine tenths. The train stays static. Dropping it at five runs was rejected, since five passengers would then merge everyone with it. The first version forgot the dropped
+edges, and a barely visible person then counted as the trim of a train at rest; they still count as motion.
+
+**Measured.** On real processes, those three cameras raise one false alert each instead of 21. In 60 drawn departures offline, the false alerts fell from 606 to 242, and a person who
+appeared meanwhile was found in 48 instead of 37. For trains that creep and stop again, the figures are 413 to 126, and 50 instead of 42.
+
+**Cost.** A search of 52 shifts at 640x360, on a seventh of the train's cells, in each picture with that many runs. The time was not measured.
+
+**What remains.** No shift explains a window that enters at the frame's edge, and a person can enter there too. A train with few windows has too few runs, and one in perspective has no single shift.
+`TestOnlyThePersonAlertsBeforeATrainThatHasCrept` shows the fix, and `TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert` is still an expected failure.

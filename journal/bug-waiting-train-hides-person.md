@@ -13,8 +13,31 @@ one departure. The changed columns must now form at most four runs. Dropping the
 
 **Cost.** Up to four kept appearances for a camera, each compared with every picture. The time was not measured.
 
-**What remains** (`waiting-train-hides-person`), not attempted. A train's first appearance includes whoever stops in front of it within 2 s. A passing train of one plain
-color is absorbed as a ghost of one in the background, and so is the reappearing train, with the person. While more than four separate people, or two fifths of the columns, cover a train that has lost its appearance, the alert waits.
+**A person who stops within 2 s of the train** was learned as a part of it. The analyzer now keeps a large object's appearance from its second picture at rest. When the
+object becomes static, a region that differs from that, has two new edges and matches no shift of the train keeps the earlier colors, and so is an object. The alert can be 2 s late.
+A door that opens within those 2 s can now alert, as a later one always could.
 
-**Tests.** `TestPersonAlertsBeforeAWaitingTrainThatWasCovered` and `TestDepartingTrainIsNotStaticAgain`. The expected failures are `TestPersonAlertsBeforeATrainThatHasJustStopped`
-and one case of `TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered`.
+**A crowd** of more than four counted as the edges of a departing train. It now does so only if [a shift](bug-waiting-train-departure.md) explains half of the changed cells.
+
+**Measured** offline, on 60 drawn trains for each case: three picture sizes, mirrored or not, with various windows, colors and decelerations.
+
+| case | before | after |
+| --- | --- | --- |
+| found: a person who appears within 2 s of the stop | 34 | 49 |
+| found: a person who walks for 1.2 s around the stop | 20 | 49 |
+| false alerts at the arrival alone | 31 | 31 |
+
+No run lost a person who had been found. In the first version, slow trains with few windows raised two more false alerts each, until shifts of up to a quarter of the picture were compared.
+It also took out a walker who mostly had the floor's color, of whom too little remained for an alert.
+
+**What remains** (`waiting-train-hides-person`), with the failed attempts.
+
+- Someone who stops as the train does is in its first appearance. The alert also waits while a crowd covers two fifths of the train's columns.
+- A passing train of one plain color is learned as lighting in front of one in the background, and the reappearing train is learned with the person. Delaying
+  only the ghost rule changed nothing. Delaying both rules to 2 s found the person after a passage of 2 s, but not after one of 5 s.
+- A person with the color of the floor behind the train is no foreground. Marking such cells between unchanged ones found 56 and 54 people in the table's cases, against 53 and 49
+  in the version before it. But it lost people who had been found, in five runs with a creeping or departing train, so it was dropped.
+
+**Tests.** `TestPersonAlertsBeforeAWaitingTrainThatWasCovered`, `TestDepartingTrainIsNotStaticAgain` and `TestBrakingTrainRaisesNoAlert`.
+`TestPersonAlertsBeforeATrainThatHasJustStopped`, `TestPersonAlertsWhileACrowdCoversAWaitingTrain` and `TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered` each have one expected
+failure, as does `TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain`.

@@ -125,6 +125,27 @@ func TestPictureThatIsFrozenAndEncodedAgainIsRecognized(t *testing.T) {
 	})
 }
 
+func TestTurnBehindTextIsRecognized(t *testing.T) {
+	observeTurn := func(textWidth int) (cause cluster.BlindCause) {
+		random := rand.New(rand.NewPCG(1, 2))
+		drawText := func(point image.Point, luma float64) float64 {
+			if point.In(image.Rect(0, 22, textWidth, 42)) {
+				return float64(16 + 219*((point.X/5+point.Y/7)%2))
+			}
+			return luma
+		}
+		var monitor Monitor
+		for second := range 18 {
+			scene := mediatest.Scene{Seed: 3 * min(second/4, 1), Light: drawText, NoiseAmplitude: 6}
+			cause = monitor.ObservePicture(clock.Time(time.Hour+time.Duration(second)*time.Second), scene.Render(random))
+		}
+		return cause
+	}
+	require.Equal(t, cluster.BlindTurnedAway, observeTurn(0))
+	cause := observeTurn(460)
+	knownbug.ExpectFailure(t, "frozen-picture-unrecognized", func(t knownbug.T) { require.Equal(t, cluster.BlindTurnedAway, cause) })
+}
+
 func TestBlinkingLampIsNotFrozen(t *testing.T) {
 	for _, contrast := range []float64{6, 17, 30} {
 		pictures := [2]detector.Picture{mediatest.Scene{}.Render(nil), mediatest.Scene{Light: func(point image.Point, luma float64) float64 {

@@ -31,6 +31,7 @@ type Analyzer struct {
 	model           backgroundModel
 	aligner         aligner
 	staticObjects   []staticObject
+	stoppedObjects  []staticObject // large objects that are not static yet, with their first appearance
 	coveredObjects  []coveredObject
 	absorbedObjects []absorbedObject
 	text            textFilter
@@ -112,7 +113,7 @@ func (a *Analyzer) followCamera(shift image.Point) {
 	m.background.shiftCells(shift, &m.current)
 	m.previous.shiftCells(shift, &m.current)
 	m.stillCounts.shiftCells(shift, nil)
-	a.staticObjects, a.coveredObjects = nil, nil // The shifted stillCounts make them static again.
+	a.staticObjects, a.stoppedObjects, a.coveredObjects = nil, nil, nil // The shifted stillCounts make them static again.
 	remaining := a.absorbedObjects[:0]
 	for _, object := range a.absorbedObjects {
 		if object.shiftCells(shift, &m.background) {
@@ -126,6 +127,7 @@ func (a *Analyzer) followCamera(shift image.Point) {
 func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	m := &a.model
 	a.restoreCoveredObjects()
+	a.dropOutdatedAppearances()
 	remaining := a.staticObjects[:0]
 	for _, object := range a.staticObjects {
 		object.hasExpired = object.hasExpired || m.countStillCells(&object.component, maxStillCount-1) > 0
@@ -138,17 +140,20 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	}
 	a.staticObjects = remaining
 	m.removeNoise()
-	for _, found := range mergeFragments(m.findObjects(minFragmentCellCount), maxPersonCellCount) {
+	fragments, edgeBounds := a.removeCreepingEdges(m.findObjects(minFragmentCellCount), maxPersonCellCount)
+	for _, found := range mergeFragments(m.joinAcrossStripes(fragments, maxPersonCellCount), maxPersonCellCount) {
 		if a.isPartOfObject(&found, maxPersonCellCount) {
 			continue
 		}
 		if object, isStatic := m.makeStaticObject(found); isStatic && len(a.staticObjects) < detector.MaxDetections {
+			a.excludeOccluders(&object, maxPersonCellCount)
 			a.staticObjects = append(a.staticObjects, object)
 		} else {
+			a.keepFirstAppearance(&found, maxPersonCellCount)
 			objects = append(objects, found)
 		}
 	}
-	a.movingBounds = a.movingBounds[:0]
+	a.movingBounds = append(a.movingBounds[:0], edgeBounds...)
 	for _, found := range objects {
 		a.movingBounds = append(a.movingBounds, found.bounds)
 	}

@@ -7,7 +7,7 @@ const (
 	// minMatchCount is the number of consecutive pictures in which a covered object must have its appearance. The windows of a
 	// departing train pass through their old positions for fewer.
 	minMatchCount = 3
-	// More runs of changed columns than maxOccluderCount are the edges of a train that is near such a position.
+	// More runs of changed columns than maxOccluderCount are a crowd, or the edges of a train that is near such a position.
 	maxOccluderCount = 4
 )
 
@@ -35,8 +35,12 @@ func (a *Analyzer) restoreCoveredObjects() {
 			continue
 		}
 		object.matchCount++
-		if isSame, runCount := a.model.compareAppearance(&object.staticObject); !isSame || runCount > maxOccluderCount ||
-			a.model.hasMoved(&object.staticObject) {
+		isSame, runCount := a.model.compareAppearance(&object.staticObject)
+		if isSame && runCount > maxOccluderCount {
+			_, hasCrept := a.model.estimateCreep(&object.staticObject, a.model.current.size.X/creepDivisor)
+			isSame = !hasCrept
+		}
+		if !isSame || a.model.hasMoved(&object.staticObject) {
 			object.matchCount = 0
 		}
 		if object.matchCount >= minMatchCount {

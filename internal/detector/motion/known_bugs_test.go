@@ -66,7 +66,15 @@ func TestMarginWithoutZonesTellsPeopleFromText(t *testing.T) {
 	lyingCount := countDetections(nil, func(index int) []image.Rectangle {
 		return []image.Rectangle{image.Rect(130, 28, 150, 38)}[:min(index/5, 1)]
 	})
-	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, lyingCount) })
+	require.Positive(t, lyingCount)
+	crouchingCount := countDetections(nil, func(index int) []image.Rectangle {
+		return []image.Rectangle{image.Rect(130, 26, 142, 38)}[:min(index/5, 1)]
+	})
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, crouchingCount) })
+	besideTextCount := countDetections(nil, func(index int) []image.Rectangle {
+		return append(drawClock(123456), []image.Rectangle{image.Rect(486, 11, 494, 29)}[:min(index/5, 1)]...)
+	})
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Positive(t, besideTextCount) })
 	textCount := countDetections(nil, func(index int) (strokes []image.Rectangle) {
 		for _, stroke := range drawClock(123456) {
 			strokes = append(strokes, stroke.Add(image.Pt(140-8*index, 0)))
@@ -102,27 +110,6 @@ func TestPersonWhoUncoversADriftedFloorAlertsOnce(t *testing.T) {
 	require.Equal(t, 1, countEntries(0))
 	entryCount := countEntries(8)
 	knownbug.ExpectFailure(t, "alert-on-uncovered-floor", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
-}
-
-func TestPersonInFrontOfStripesAlertsOnce(t *testing.T) {
-	t.Parallel()
-	countEntries := func(stripeLuma float64) int {
-		return len(listEntries(cluster.DetectionOptions{}, 15, func(index int) mediatest.Scene {
-			person := image.Rect(100, 190, 150, 340).Add(image.Pt(10*index, 0))
-			return mediatest.Scene{Light: func(point image.Point, _ float64) float64 {
-				if index >= 3 && point.In(person) {
-					return 40
-				} else if point.Y/30%2 == 0 {
-					return stripeLuma
-				}
-				return 220
-			}}
-		}))
-	}
-	require.Equal(t, 1, countEntries(150))
-	entryCount := countEntries(40)
-	require.Positive(t, entryCount)
-	knownbug.ExpectFailure(t, "stripes-split-person", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
 }
 
 func TestPeopleWhoEnterTogetherAlertEach(t *testing.T) {

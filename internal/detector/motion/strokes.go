@@ -5,11 +5,14 @@ import (
 	"math"
 )
 
-// isIsolatedAndUpright reports whether bounds has a standing person's shape, and no strokes of characters are beside it or
+// isIsolatedFigure reports whether bounds has a standing or lying person's shape, and no strokes of characters are beside it or
 // were in its place. A stroke has a third of the contrast that the picture has at bounds, and a character has two edges in each row.
-func (m *backgroundModel) isIsolatedAndUpright(bounds image.Rectangle) bool {
+func (m *backgroundModel) isIsolatedFigure(bounds, previous image.Rectangle) bool {
 	height := bounds.Dy()
-	if 2*height < 3*bounds.Dx() {
+	// A word is flat too, but has strokes inside, and grows as it scrolls into view.
+	isLying := 2*bounds.Dx() >= 3*height && getMagnitude(bounds.Dx()-previous.Dx()) <= 1 &&
+		countEdges(&m.current, bounds.Inset(1), 2*m.threshold) < height
+	if 2*height < 3*bounds.Dx() && !isLying {
 		return false
 	}
 	outer := bounds.Inset(-1).Intersect(m.current.getBounds())

@@ -61,11 +61,12 @@ func (f *textFilter) removeText(components []component, m *backgroundModel) (obj
 			matches[index], f.trajectories = len(f.trajectories), append(f.trajectories, trajectory{origin: found.bounds})
 		}
 		matched := &f.trajectories[matches[index]]
+		previous := matched.bounds
 		matched.addPosition(found.bounds)
 		matched.isObject = matched.isObject || !canBeText(found.getBox(gridSize))
 		if !matched.isObject {
 			isAtRest := 2*matched.maxDistance < found.bounds.Dy()
-			matched.isolatedCount = countConsecutive(matched.isolatedCount, isAtRest && m.isIsolatedAndUpright(found.bounds))
+			matched.isolatedCount = countConsecutive(matched.isolatedCount, isAtRest && m.isIsolatedFigure(found.bounds, previous))
 			matched.isObject = matched.isolatedCount >= minEvidenceCount
 		}
 		matched.isTraveler = matched.isTraveler || matched.hasTraveled(components)

@@ -3,6 +3,7 @@ package motion
 import (
 	"fmt"
 	"image"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +25,10 @@ type platform struct {
 	isMirrored  bool
 	entryCount  int
 	// hasCoverStripes gives stripes to a second train, which observeTrain takes as a wide person.
-	hasCoverStripes bool
+	hasCoverStripes       bool
+	hasFloorColoredPerson bool
+	passengers            []image.Rectangle
+	zone                  cluster.Zone
 }
 
 var platformSpec = &cluster.CameraSpec{
@@ -32,7 +36,10 @@ var platformSpec = &cluster.CameraSpec{
 }
 
 func newPlatform(isMirrored bool) *platform {
-	return &platform{tracker: tracking.NewTracker(tracking.MakeConfig(platformSpec)), captureTime: clock.Time(time.Hour), isMirrored: isMirrored}
+	return &platform{
+		tracker: tracking.NewTracker(tracking.MakeConfig(platformSpec)), captureTime: clock.Time(time.Hour), isMirrored: isMirrored,
+		zone: lowerHalf,
+	}
 }
 
 // observeTrain shows the train with its front at x. It is 1,400 pixels long.
@@ -42,7 +49,9 @@ func (p *platform) observeTrain(pictureCount, x int, person image.Rectangle) {
 		switch point = mirrorPoint(point, p.isMirrored); {
 		case point.In(person) && p.hasCoverStripes && person.Dx() > 100 && (point.X-person.Min.X)%60 >= 30:
 			return 190
-		case point.In(person):
+		case point.In(person) && p.hasFloorColoredPerson:
+			return luma
+		case point.In(person) || slices.ContainsFunc(p.passengers, point.In):
 			return 235
 		case !point.In(image.Rect(x, 200, x+1400, 300)):
 			return luma
@@ -51,10 +60,12 @@ func (p *platform) observeTrain(pictureCount, x int, person image.Rectangle) {
 		}
 		return 20
 	}}.Render(nil).ScaleInto(picture)
+	spec := *platformSpec
+	spec.Zones = []cluster.Zone{p.zone}
 	for range pictureCount {
 		p.captureTime = p.captureTime.Add(detector.SlotDuration)
-		detections := p.analyzer.Analyze(picture, platformSpec, isArmed)
-		p.entryCount += len(p.tracker.ObserveFrame(p.captureTime, tracking.LocateObjects(platformSpec, detections, isArmed)))
+		detections := p.analyzer.Analyze(picture, &spec, isArmed)
+		p.entryCount += len(p.tracker.ObserveFrame(p.captureTime, tracking.LocateObjects(&spec, detections, isArmed)))
 	}
 }
 
@@ -205,11 +216,84 @@ func TestPersonAlertsBeforeAWaitingTrainThatWasCovered(t *testing.T) {
 }
 
 func TestPersonAlertsBeforeATrainThatHasJustStopped(t *testing.T) {
+	for restCount := 1; restCount <= staticStillCount; restCount++ {
+		t.Run(fmt.Sprint(restCount), func(t *testing.T) {
+			t.Parallel()
+			p := newPlatform(restCount%2 == 0)
+			p.observeTrain(2, 640, image.Rectangle{})
+			p.observeTrain(restCount, 0, image.Rectangle{})
+			p.observeTrain(30, 0, personBeforeTrain)
+			if restCount == 1 {
+				knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.entryCount) })
+				return
+			}
+			require.Equal(t, 1, p.entryCount)
+		})
+	}
+}
+
+func TestBrakingTrainRaisesNoAlert(t *testing.T) {
+	for _, deceleration := range []int{1, 2, 4} {
+		t.Run(fmt.Sprint(deceleration), func(t *testing.T) {
+			t.Parallel()
+			p := newPlatform(deceleration == 2)
+			p.observeTrain(2, 640, image.Rectangle{})
+			for index := 20; index > 0; index-- {
+				p.observeTrain(1, deceleration*index*index/4-400, image.Rectangle{})
+			}
+			p.observeTrain(20, -400, image.Rectangle{})
+			require.Zero(t, p.entryCount)
+		})
+	}
+}
+
+func TestOnlyThePersonAlertsBeforeATrainThatHasCrept(t *testing.T) {
+	for _, distance := range []int{-16, -10, 10, 14} {
+		t.Run(fmt.Sprint(distance), func(t *testing.T) {
+			t.Parallel()
+			p := newPlatform(distance%4 == 0)
+			p.observeTrain(2, 640, image.Rectangle{})
+			p.observeTrain(20, -25, image.Rectangle{})
+			for index := range 20 {
+				p.observeTrain(1, distance*min(index, 8)/8-25, image.Rectangle{})
+			}
+			require.Zero(t, p.entryCount)
+			p.observeTrain(5, distance-25, personBeforeTrain)
+			require.Equal(t, 1, p.entryCount)
+		})
+	}
+}
+
+func TestPersonAlertsWhileACrowdCoversAWaitingTrain(t *testing.T) {
+	t.Parallel()
+	countEntries := func(passengerCount, width int) int {
+		p := newPlatform(false)
+		p.observeTrain(2, 640, image.Rectangle{})
+		p.observeTrain(20, 0, image.Rectangle{})
+		p.observePassingTrain()
+		// Passengers stand below the zone, with their upper halves in front of the train.
+		p.zone = cluster.Zone{{0, 0.5}, {1, 0.5}, {1, 0.82}, {0, 0.82}}
+		for index := range passengerCount {
+			p.passengers = append(p.passengers, image.Rect(40, 250, 40+width, 340).Add(image.Pt(100*index, 0)))
+		}
+		p.observeTrain(minMatchCount+3, 0, image.Rectangle{})
+		p.entryCount = 0
+		p.observeTrain(5, 0, personBeforeTrain)
+		return p.entryCount
+	}
+	require.Equal(t, 1, countEntries(2, 30))
+	require.Equal(t, 1, countEntries(6, 30))
+	entryCount := countEntries(6, 50)
+	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+}
+
+func TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain(t *testing.T) {
 	t.Parallel()
 	p := newPlatform(false)
 	p.observeTrain(2, 640, image.Rectangle{})
-	p.observeTrain(3, 0, image.Rectangle{})
-	p.observeTrain(30, 0, personBeforeTrain)
+	p.observeTrain(20, 0, image.Rectangle{})
+	p.hasFloorColoredPerson = true
+	p.observeTrain(5, 0, personBeforeTrain)
 	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.entryCount) })
 }
 
