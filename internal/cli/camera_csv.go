@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cli/cameracsv"
 )
 
@@ -44,9 +46,14 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	if len(table.IgnoredColumns) > 0 {
 		printNote("Ignoring the columns %q, which are no camera fields.", table.IgnoredColumns)
 	}
-	existing, err := s.ListCameras(ctx)
+	existing, err := apiclient.ListAll[api.Camera](ctx, s.Client, "/cameras", url.Values{"include_removed": {"true"}})
 	if err != nil {
 		return err
+	}
+	for index := range existing {
+		if existing[index].State == "removed" { // Only a row with a main_url admits it again.
+			existing[index].MainURL = ""
+		}
 	}
 	entries, cellErrors := table.BuildEntries(existing)
 	if !c.AllowSharedURLs {

@@ -3,14 +3,20 @@ package cli_test
 import (
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/testutil/clitest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // listenWithoutReplying returns the URL of a camera that never answers.
@@ -83,4 +89,66 @@ func BenchmarkImport6000Cameras(b *testing.B) {
 			node.Kill()
 		}
 	}
+}
+
+func TestImportOfRemovedCameraKeepsFieldsWithoutColumn(t *testing.T) {
+	t.Parallel()
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	cameraURL := listenWithoutReplying(t)
+	admin.Run("camera", "add", "a", "--main-url", cameraURL+"/a", "--sub-url", cameraURL+"/sub", "--site", "Central",
+		"--priority", "high", "--zones", "[[[0,0],[1,0],[1,0.5]]]")
+	admin.Run("camera", "add", "b", "--main-url", cameraURL+"/b")
+	expected := clitest.RunJSON[[]api.Camera](admin, "camera", "list")[0].CameraSpec
+	admin.Run("camera", "remove", "a")
+	admin.Run("camera", "remove", "b")
+
+	require.Contains(t, admin.WithInput("id,name\na,Platform\n").RunFailing("camera", "import", "-"), "main_url")
+	admin.WithInput(fmt.Sprintf("id,main_url\na,%s/a\nc,%[1]s/b\n", cameraURL)).Run("camera", "import", "-")
+	cameras := clitest.RunJSON[[]api.Camera](admin, "camera", "list")
+	require.Len(t, cameras, 2)
+	require.Equal(t, expected, cameras[0].CameraSpec)
+}
+
+func TestImportComparesURLsWithoutTheirPasswordParameters(t *testing.T) {
+	t.Parallel()
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	cameraURL := listenWithoutReplying(t)
+	for index, format := range []string{
+		"/user=admin&password=abc&channel=%d", "/%d?PWD=abc", "/user=admin_password=abc_channel=%d", "/stream?token=%d",
+	} {
+		importCamera := func(id string, channel int) error {
+			row := fmt.Sprintf("id,main_url\n%s%d,%s"+format, id, index, cameraURL, channel)
+			_, _, err := admin.WithInput(row).Try("camera", "import", "-")
+			return err
+		}
+		require.NoError(t, importCamera("first", 1), format)
+		require.NoError(t, importCamera("first", 1), format)
+		require.NoError(t, importCamera("second", 2), format)
+		if isChannelShown := index < 2; isChannelShown {
+			require.Error(t, importCamera("copy", 1), format)
+		}
+	}
+}
+
+func TestImportThatMeetsConcurrentChangeAppliesNoRow(t *testing.T) {
+	t.Parallel()
+	started, admin := clitest.StartCluster(t, launcher.Options{})
+	cameraURL := listenWithoutReplying(t)
+	admin.WithInput(fmt.Sprintf("id,main_url\na,%s/a\nb,%[1]s/b\n", cameraURL)).Run("camera", "import", "-")
+	target, err := url.Parse(started.APIURL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && !request.URL.Query().Has("dry_run") {
+			_, _, err := admin.Try("camera", "set", "b", "--name", "Concurrent")
+			assert.NoError(t, err)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer server.Close()
+	importer := admin.WithEnvironment("FAIRCAM_URL=" + server.URL).WithInput("id,name\na,Imported\nb,Imported\n")
+	require.Contains(t, importer.RunFailing("camera", "import", "-"), "row 3")
+	cameras := clitest.RunJSON[[]api.Camera](admin, "camera", "list")
+	require.Equal(t, "Concurrent", cameras[1].Name)
+	knownbug.ExpectFailure(t, "import-not-atomic", func(t knownbug.T) { require.Empty(t, cameras[0].Name) })
 }

@@ -12,6 +12,10 @@ import (
 // streamURLParts captures the host with its port, and the path with its query.
 var streamURLParts = regexp.MustCompile(`^(?:\w+://)?(?:.*@)?([^/?]*)(.*)$`)
 
+// passwordParameter matches a parameter that the API redacts, unless its value can also select the stream, as a token
+// and "password=abc_channel=1" do.
+var passwordParameter = regexp.MustCompile(`(?i)(password|passwd|pass|pwd)=[^&=/?;]+(&|$)`)
+
 // RejectSharedURLs removes the entries that give a camera a stream of another camera, which is usually a copied row:
 // one view would be recorded twice and the other not at all. A URL that a camera in existing already has is accepted.
 func (t *Table) RejectSharedURLs(entries []Entry, existing []api.Camera) (accepted []Entry, cellErrors []*CellError) {
@@ -21,6 +25,9 @@ func (t *Table) RejectSharedURLs(entries []Entry, existing []api.Camera) (accept
 	}
 	users := streamUsers{}
 	for _, camera := range existing {
+		if camera.State == "removed" {
+			continue
+		}
 		spec, isRequested := requested[camera.ID]
 		for _, stream := range listStreams(camera.CameraSpec) {
 			if !isRequested || slices.Contains(listStreams(spec), stream) {
@@ -61,7 +68,8 @@ func listStreams(spec api.CameraSpec) []string {
 	streams := []string{spec.MainURL, spec.SubURL}
 	for index, text := range streams {
 		if parts := streamURLParts.FindStringSubmatch(text); parts != nil {
-			streams[index] = strings.TrimSuffix(strings.ToLower(parts[1]), ":554") + strings.TrimSuffix(parts[2], "/")
+			path := passwordParameter.ReplaceAllString(strings.TrimSuffix(parts[2], "/"), "$1=$2")
+			streams[index] = strings.TrimSuffix(strings.ToLower(parts[1]), ":554") + path
 		}
 	}
 	return streams

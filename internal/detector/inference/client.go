@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"net"
 	"net/http"
 	"net/url"
@@ -46,8 +47,9 @@ type client struct {
 	http    *http.Client
 	baseURL *url.URL
 	config  Config
-	// encoding is the one that has succeeded since the last FetchSignature, or nil.
-	encoding atomic.Pointer[string]
+	// These describe the successful requests since the last FetchSignature.
+	hasBinarySucceeded atomic.Bool
+	jsonRequestCount   atomic.Uint64
 }
 
 func newClient(config Config) (*client, error) {
@@ -69,7 +71,8 @@ func newClient(config Config) (*client, error) {
 
 // FetchSignature implements Runner.
 func (c *client) FetchSignature(ctx context.Context) (Signature, error) {
-	c.encoding.Store(nil)
+	c.hasBinarySucceeded.Store(false)
+	c.jsonRequestCount.Store(0)
 	var model struct{ Inputs, Outputs []Tensor }
 	if _, err := c.sendRequest(ctx, c.getModelURL(), nil, nil, maxResponseSize, &model); err != nil {
 		return Signature{}, err
@@ -80,18 +83,24 @@ func (c *client) FetchSignature(ctx context.Context) (Signature, error) {
 	return Signature{Input: model.Inputs[0], Outputs: model.Outputs}, nil
 }
 
-// Run implements Runner. It tries binary tensors first, because some servers take them without saying so.
+// Run implements Runner. It tries binary tensors first, because some servers take them without saying so. A refusal
+// can have another cause, so it tries them again whenever the number of JSON requests has doubled.
 func (c *client) Run(ctx context.Context, input *Input, outputNames []string) (outputs []Tensor, err error) {
 	encodings := []string{EncodingBinary, EncodingJSON}
-	if working := c.encoding.Load(); working != nil {
-		encodings = []string{*working}
-	} else if slices.Contains(encodings, c.config.Encoding) {
+	switch {
+	case slices.Contains(encodings, c.config.Encoding):
 		encodings = []string{c.config.Encoding}
+	case c.hasBinarySucceeded.Load():
+		encodings = []string{EncodingBinary}
+	case bits.OnesCount64(c.jsonRequestCount.Load()) > 1:
+		encodings = []string{EncodingJSON}
 	}
 	for _, encoding := range encodings {
 		outputs, err = c.runInference(ctx, input, outputNames, encoding == EncodingBinary)
-		if err == nil {
-			c.encoding.Store(&encoding)
+		if err == nil && encoding == EncodingBinary {
+			c.hasBinarySucceeded.Store(true)
+		} else if err == nil {
+			c.jsonRequestCount.Add(1)
 		}
 		if _, isRefusal := errors.AsType[*refusalError](err); !isRefusal {
 			break

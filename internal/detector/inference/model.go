@@ -162,12 +162,18 @@ func (m *Model) runBatch(ctx context.Context, state *modelState, batch []task) e
 			return err
 		}
 	}
-	if known == nil {
-		if known, err = identifyFormat(outputs, decoding.inputSize); err != nil {
+	if formats[strings.ToLower(m.layout.Format)] == nil { // A server can replace its model between two requests.
+		identified, err := identifyFormat(outputs, decoding.inputSize)
+		switch {
+		case err != nil:
 			return err
-		}
-		if state.format.Store(known); known != assumed {
-			return m.runBatch(ctx, state, batch)
+		case known == nil:
+			known = identified
+			if state.format.Store(known); known != assumed {
+				return m.runBatch(ctx, state, batch)
+			}
+		case identified != known:
+			return errors.New("its outputs have changed to another layout, so its metadata is read again")
 		}
 	}
 	if decoding.outputs = known.selectOutputs(outputs); len(decoding.outputs) == 0 {

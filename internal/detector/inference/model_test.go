@@ -321,3 +321,33 @@ func TestEveryClassOfAModelWithoutLabelsOrClassCountAlerts(t *testing.T) {
 		}
 	}
 }
+
+func TestModelThatIsReplacedWithoutErrorIsIdentifiedAgain(t *testing.T) {
+	outputs := []Tensor{yoloxOutput, yolov5Output, yolov8Output, suppressedOutput}
+	for _, before := range outputs {
+		for _, after := range outputs {
+			before.Name, after.Name = "output0", "output0"
+			server := &fakeServer{outputs: []Tensor{before}}
+			model := server.start(t, Layout{})
+			detectPerson := func() detector.Result { return model.Detect(t.Context(), []detector.Input{makeRedInput()})[0] }
+			require.Len(t, detectPerson().Detections, 1)
+			server.outputs = []Tensor{after}
+			result := detectPerson()
+			if result.Err != nil {
+				result = detectPerson()
+			}
+			require.Len(t, result.Detections, 1, "%v, then %v", before.Shape, after.Shape)
+			require.InDeltaSlice(t, expectedBox[:], result.Detections[0].Box[:], 0.001)
+		}
+	}
+}
+
+func TestBinaryTensorsAreTriedAgainAfterRefusal(t *testing.T) {
+	server := &fakeServer{outputs: []Tensor{suppressedOutput}, refusesBinary: true}
+	model := server.start(t, Layout{})
+	for index := range 9 {
+		server.refusesBinary = index < 6
+		require.NoError(t, model.Detect(t.Context(), []detector.Input{makeRedInput()})[0].Err)
+		require.Equal(t, index == 8, len(server.requests[index].binaryData) > 0, "request %d", index)
+	}
+}
