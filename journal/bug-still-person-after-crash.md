@@ -18,4 +18,8 @@ has none. It costs 3 MB and two fsyncs in 30 s for 200 cameras. Writing them at 
 **What remains.** Without any earlier picture, a still person is a part of the scene to background subtraction. No fix is possible at a camera's first
 start: the pictures of a still person equal those of a statue. A copy is also missing after an hour, and when all record nodes restart and the camera gets another owner.
 
+**Failed attempt: older copies.** To judge a retention above an hour, a copy of each clip's first picture was imported into pictures with drawn changes. After dusk or a switch to gray it found the still
+person in 0 of 4 cases, and with a new shadow in at most 1 of 2. The shadow or a new object gave a detection in 3 of 4 empty scenes. The retention stays. The first result
+applies within the hour too, and has no attempted fix (`TestCopyFindsAStillPersonAfterAChangeOfLighting`, an expected failure).
+
 **Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`; the remainder is the expected failure `TestStillPersonInTheFirstPictureAlerts`.

@@ -7,6 +7,7 @@ of 30 pixels raises three alerts.
 
 **Fix.** Two parts join if neither is taller than wide, they have the same columns, and one color continues from the upper through the gap into the lower.
 
-**What remains.** Slanted stripes leave parts of other shapes and columns. Those look like people who walk one behind the other, and joining them would lose an alert.
+**What remains.** Slanted stripes leave parts of other shapes and columns. Those look like people who walk one behind the other, and joining them would lose an alert. So does a head above one stripe: on real processes, the
+passengers of the capture tester, a model, alert with heads that end at a train's stripe (`TestHeadAboveAStripeRaisesNoSecondAlert`, an expected failure).
 
 **Tests.** `TestPersonInFrontOfStripesAlertsOnce`, whose slanted case is the expected failure, and `TestPeopleThatAStripeSeparatesAlertEach`.

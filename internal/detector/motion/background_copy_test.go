@@ -55,3 +55,11 @@ func TestCopyThatShowsStillPersonKeepsTheirEarlierPatch(t *testing.T) {
 	}
 	require.Len(t, detectWithCopy(standing.Render(nil), standing.Render(nil), peer.ExportPatches()...), 1)
 }
+
+func TestCopyFindsAStillPersonAfterAChangeOfLighting(t *testing.T) {
+	copied, current := mediatest.Scene{}.Render(nil), mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
+	require.Len(t, detectWithCopy(copied, current.Render(nil)), 1)
+	current.Light = func(_ image.Point, luma float64) float64 { return 16 + luma/2 }
+	detections := detectWithCopy(copied, current.Render(nil))
+	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Len(t, detections, 1) })
+}

@@ -42,3 +42,23 @@ func TestPeopleThatAStripeSeparatesAlertEach(t *testing.T) {
 	require.Equal(t, 2, countStripeEntries(150, 0, image.Rect(100, 220, 160, 240), image.Rect(100, 270, 160, 290)), "of another color")
 	require.Equal(t, 2, countStripeEntries(40, 0, image.Rect(100, 190, 150, 340), image.Rect(200, 190, 250, 340)), "side by side")
 }
+
+func TestHeadAboveAStripeRaisesNoSecondAlert(t *testing.T) {
+	t.Parallel()
+	countEntries := func(stripeLuma float64) int {
+		return len(listEntries(cluster.DetectionOptions{}, 15, func(index int) mediatest.Scene {
+			return mediatest.Scene{Light: func(point image.Point, _ float64) float64 {
+				if index >= 3 && point.In(image.Rect(100, 200, 144, 330).Add(image.Pt(10*index, 0))) {
+					return 40
+				} else if point.Y >= 216 && point.Y < 236 {
+					return stripeLuma
+				}
+				return 220
+			}}
+		}))
+	}
+	require.Equal(t, 1, countEntries(150))
+	entryCount := countEntries(40)
+	require.Positive(t, entryCount)
+	knownbug.ExpectFailure(t, "stripes-split-person", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+}
