@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/videologtest"
 	"github.com/faircam/faircam/internal/videolog"
@@ -58,6 +59,31 @@ func TestImportFillsOnlyFinalGaps(t *testing.T) {
 		for range 2 {
 			require.NoError(t, importer.Import(t.Context(), cameraID, buildSeconds(0, 5)))
 			c.requireSeconds(0, 1, 2, 3, 4, 5, 6)
+		}
+	})
+}
+
+func TestImportFillsAHeldGapBetweenExpiredSegments(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		capture := c.startCapture(videolog.SenderConfig{})
+		capture.recordSeconds(0, 1, 5, 6, 7)
+		for _, record := range c.records {
+			record.ExpireSegments(toTime(7))
+		}
+		listStarts := func() (starts []clock.Time) {
+			require.NoError(t, capture.Import(t.Context(), cameraID, buildSeconds(2, 4)))
+			list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+			require.NoError(t, err)
+			for _, info := range list.Segments {
+				starts = append(starts, info.Start)
+			}
+			return starts
+		}
+		require.Equal(t, []clock.Time{toTime(7)}, listStarts())
+
+		c.updateCamera(func(camera *cluster.Camera) { camera.Holds = []cluster.Hold{{Interval: toInterval(3, 4)}} })
+		for range 2 {
+			require.Equal(t, []clock.Time{toTime(2), toTime(3), toTime(4), toTime(7)}, listStarts())
 		}
 	})
 }

@@ -264,7 +264,9 @@ func (c *controller) computeDiskSpaceLimit() float64 {
 			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
 		}
 	}
-	limit := findDiskSpaceLimit(c.computePermanentLimits()).MachineAmount
+	// The reserve starts with a third machine. A small one must not expire what the other two have kept.
+	space := findDiskSpaceLimit(c.computePermanentLimits())
+	limit := max(space.MachineAmount, space.MinimalAmount)
 	if hasFailedDisk {
 		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
 	}

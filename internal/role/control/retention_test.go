@@ -136,6 +136,20 @@ func TestMissingDiskExpiresNothingInAClusterWithoutARetention(t *testing.T) {
 	})
 }
 
+func TestSmallThirdMachineExpiresNothingInAClusterWithoutARetention(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 8e9}}}
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, report)
+		h.advanceTime(maxExpiryInterval)
+		added := h.startNode("record-2", cluster.RoleRecord)
+		added.Registration = new(*added.Registration)
+		added.Registration.Capacity.DiskBytes = 2e9
+		h.advanceTime(2 * maxExpiryInterval)
+		require.EqualValues(t, 2e9, h.nodes["record-2"].Capacity.DiskBytes)
+		require.Zero(t, h.header.Settings.ExpiryTime)
+	})
+}
+
 func TestUpgradeImportsTheRetentionAndWhatHasExpired(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		released := h.clone()

@@ -85,6 +85,8 @@ type Limit struct {
 	Amount     float64
 	// MachineAmount is Amount with only a machine in reserve, and TotalAmount without a reserve.
 	MachineAmount, TotalAmount float64
+	// MinimalAmount is what the largest machines would have as a cluster of the role's minimum size, which has no reserve.
+	MinimalAmount float64
 	// Unlimited is true when no node declares a capacity for the resource.
 	Unlimited bool
 	// HasSlack is true when Amount remains after the failure of any one machine that is up.
@@ -138,6 +140,8 @@ func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 			supply = min(supply, sumSupplies(domains, resource.role))
 		}
 		limit.TotalAmount = resource.usableShare * supply
+		limit.MinimalAmount = resource.usableShare *
+			min(supply, sumSupplies(machines[max(len(machines)-minMachineCount, 0):], resource.role))
 		if len(machines) > minMachineCount {
 			machines = machines[:len(machines)-1]
 		}
