@@ -45,7 +45,7 @@ func (s *Sender) FetchGaps(ctx context.Context, id string, interval clock.Interv
 	}
 	// Earlier video is of a forgotten camera with the same ID. A session can start at the keyframe before the admission.
 	interval.Start = max(interval.Start, listing.Camera.AdmittedAt.Add(-cluster.MaxKeyframeDistance))
-	listing.Gaps = listing.listGaps(interval)
+	listing.Gaps = listing.listGaps(interval, listHeldSurroundings(&listing.Camera))
 	return listing, nil
 }
 

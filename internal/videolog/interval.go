@@ -13,9 +13,8 @@ func sortByStart[T any](items []T, getStart func(T) clock.Time) {
 }
 
 // listGaps returns the parts of interval in which c has neither a run nor a missing range. A range of deleted segments
-// spans the gaps between them, so it does not count around a hold.
-func (c *Coverage) listGaps(interval clock.Interval) []clock.Interval {
-	held := listHeldSurroundings(&c.camera)
+// spans the gaps between them, so it does not count within held, which is ordered and disjoint.
+func (c *Coverage) listGaps(interval clock.Interval, held []clock.Interval) []clock.Interval {
 	occupied := make([]clock.Interval, 0, len(c.Runs)+len(c.Missing))
 	for _, run := range c.Runs {
 		occupied = append(occupied, run.Interval())

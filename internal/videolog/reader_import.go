@@ -17,7 +17,7 @@ func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
 	known := coverage.camera
 	gaps := coverage.listGaps(clock.Interval{
 		Start: max(interval.Start, known.AdmittedAt), End: min(interval.End, coverage.AcknowledgedUntil),
-	})
+	}, nil)
 	if coverage.isCurrent || len(gaps) == 0 {
 		return nil
 	}

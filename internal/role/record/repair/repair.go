@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,13 +143,20 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 }
 
-// waitForRequest waits for a timeout or a request. Requests close together start one round.
+// waitForRequest waits for a timeout or a request. Requests close together start one round. No request
+// announces video whose copies share a failure domain, so the wait ends early while a writer may store such video.
 func (r *Repairer) waitForRequest(ctx context.Context, timeout time.Duration) (wasRequested bool) {
+	ticker := time.NewTicker(maxRetryInterval)
+	defer ticker.Stop()
 	for deadline := time.After(timeout); ; {
 		select {
 		case <-r.roundRequests:
 			if !wasRequested {
 				wasRequested, deadline = true, time.After(minRetryInterval)
+			}
+		case <-ticker.C:
+			if !wasRequested && slices.ContainsFunc(r.Control.ListCameras(), r.mayWriteToOneDomain) {
+				return false
 			}
 		case <-deadline:
 			return wasRequested
@@ -156,6 +164,21 @@ func (r *Repairer) waitForRequest(ctx context.Context, timeout time.Duration) (w
 			return false
 		}
 	}
+}
+
+// mayWriteToOneDomain reports whether a camera's open epoch accepts both copies in one of its nodeset's failure domains,
+// although it has several.
+func (r *Repairer) mayWriteToOneDomain(camera cluster.Camera) bool {
+	epoch, _ := camera.GetLatestEpoch()
+	if camera.RemovedAt != 0 || epoch.Seal != nil || len(epoch.Domains) > 0 {
+		return false
+	}
+	domains := map[string]bool{}
+	for _, name := range epoch.Nodeset {
+		member, _ := r.Control.GetNode(name)
+		domains[member.GetFailureDomain()] = true
+	}
+	return len(domains) > 1 && len(domains) < len(epoch.Nodeset)
 }
 
 // GetReport returns the node's progress. It never blocks.

@@ -252,6 +252,20 @@ func TestVideoInOneDomainIsSpread(t *testing.T) {
 	})
 }
 
+func TestVideoThatAnOpenEpochStoresInOneDomainIsReportedWithinSeconds(t *testing.T) {
+	runCluster(t, []string{"a", "b", "c"}, func(t *testing.T, c *testCluster) {
+		for _, name := range []string{"a", "b"} {
+			c.updateNode(name, func(n *cluster.Node) { n.Domain = "rack-1" })
+		}
+		c.putCamera("camera", 0, []string{"a", "b", "c"})
+		c.startRepair("a", "b", "c")
+		time.Sleep(idleInterval / 4)
+		c.storeRange("camera", 1, 10, "a", "b")
+		time.Sleep(maxRetryInterval + time.Second)
+		require.NotZero(t, c.members["a"].repairer.GetReport().SingleDomainBytes)
+	})
+}
+
 func TestInventoryIsPagedAndIgnoresGapsInTime(t *testing.T) {
 	runCluster(t, []string{"a", "b"}, func(t *testing.T, c *testCluster) {
 		holder := c.members["a"]
