@@ -11,3 +11,4 @@ The operator tester, a model, found it.
 **Cost.** Where the two largest machines dwarf the rest, more video is unexpired than repair can copy after one of them fails, and the status says `repair_failing`.
 
 **Test.** `TestSmallThirdMachineExpiresNothingInAClusterWithoutARetention`.
+`TestMissingDiskExpiresNothingInAClusterWithoutARetention` expected this expiry from two large machines and a small one. It now has four machines, where its two assertions still depend on the failed disk.

@@ -119,8 +119,8 @@ func TestHoldIsPendingUntilEveryMemberHasStoredIt(t *testing.T) {
 }
 
 func TestMissingDiskExpiresNothingInAClusterWithoutARetention(t *testing.T) {
-	runHarness(t, 0, 3, 0, func(t *testing.T, h *harness) {
-		report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 6e9}}}
+	runHarness(t, 0, 4, 0, func(t *testing.T, h *harness) {
+		report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 7e9}}}
 		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, report)
 		h.advanceTime(maxExpiryInterval)
 		shrunk := *h.running["record-0"].Registration
