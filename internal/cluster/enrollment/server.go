@@ -201,7 +201,8 @@ func checkNodeNames(machine Machine, nodes []cluster.Node) (replacedNames []stri
 				member.State)
 		case host == machine.Hosts[0]:
 		case member.DownSince == 0:
-			return nil, fmt.Errorf("node %q is running at %s: choose another --machine", member.Name, member.Address)
+			return nil, fmt.Errorf("node %q is running at %s, or was until a few seconds ago: repeat this command if it has "+
+				"stopped, or choose another --machine", member.Name, member.Address)
 		case !machine.Replace:
 			return nil, fmt.Errorf("node %q is registered at %s and is down: add --replace if this machine replaces that one, or "+
 				"choose another --machine", member.Name, member.Address)

@@ -62,6 +62,7 @@ func (c *controller) getDecommissionProgress(node cluster.Node) (progress contro
 			progress.WaitingFor = []string{node.Name}
 		} else {
 			progress.RemainingBytes = 0 // The reports are older than the last change of a nodeset.
+			progress.WaitingFor = c.listPendingEventMembers(node.Name)
 		}
 	case progress.RemainingBytes == 0:
 		progress.WaitingFor = slices.DeleteFunc(c.listPartners(node.Name), func(partner string) bool {

@@ -63,3 +63,40 @@ func TestDecommissionLeavesRoomForTheVideoOfRemovedCameras(t *testing.T) {
 		require.Nil(t, h.setNodeState(request))
 	})
 }
+
+func TestRecordNodesAreRemovedOnlyOnceTheirEventsAreCopied(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		startNodes := func(names ...string) {
+			for _, name := range names {
+				heartbeat := h.startNode(name, cluster.RoleRecord)
+				heartbeat.Registration.FormatVersion, heartbeat.Report.Evacuated = cluster.FormatVersion, true
+				heartbeat.Report.Record = &cluster.RecordReport{Events: &cluster.EventStoreReport{IsUsable: true}}
+			}
+			h.advanceTime(stablePeriod)
+		}
+		finishCopy := func() {
+			for _, heartbeat := range h.running {
+				if report := heartbeat.Report.Record; report != nil {
+					report.Events.CopiedVersion = controlclient.DecodeEventGroup(h.documents[eventGroupID]).Version
+				}
+			}
+			h.advanceTime(stablePeriod)
+		}
+		requireState := func(expected cluster.NodeState, names ...string) {
+			t.Helper()
+			for _, name := range names {
+				require.Equal(t, expected, h.nodes[name].State, name)
+			}
+		}
+		startNodes("old-0", "old-1")
+		finishCopy()
+		startNodes("new-0", "new-1")
+		h.changeNodeState("old-0", cluster.NodeDecommissioning)
+		h.changeNodeState("old-1", cluster.NodeDecommissioning)
+		h.advanceTime(time.Minute)
+		requireState(cluster.NodeDecommissioning, "old-0", "old-1")
+		require.ElementsMatch(t, []string{"new-0", "new-1"}, h.getDecommissionProgress(h.nodes["old-0"]).WaitingFor)
+		finishCopy()
+		requireState(cluster.NodeRemoved, "old-0", "old-1")
+	})
+}

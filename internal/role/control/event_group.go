@@ -50,6 +50,23 @@ func (c *controller) updateEventGroup() {
 	c.logger.Info("event group changed", "members", listMemberNames(&next.Current), "is_copying", next.Previous != nil)
 }
 
+// listPendingEventMembers returns the nodes for which the decommission of the running record node leavingName waits,
+// because a removed node counts in no read of events.
+func (c *controller) listPendingEventMembers(leavingName string) []string {
+	group := controlclient.DecodeEventGroup(c.documents[eventGroupID])
+	if !group.HasMember(leavingName) {
+		return nil
+	}
+	names := slices.DeleteFunc(listMemberNames(&group.Current), func(name string) bool {
+		report := c.monitor.getHealth(name).report.Record
+		return report != nil && report.Events != nil && report.Events.CopiedVersion == group.Version
+	})
+	if len(names) == 0 {
+		return []string{leavingName}
+	}
+	return names
+}
+
 func listMemberNames(quorum *cluster.EventQuorum) (names []string) {
 	for _, member := range quorum.Members {
 		names = append(names, member.Name)
