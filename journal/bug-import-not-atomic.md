@@ -8,3 +8,5 @@
 cannot restore a password, which the API never returns. Repeating the import completes it.
 
 **Test.** `TestImportThatMeetsConcurrentChangeAppliesNoRow` is the expected failure.
+
+By reading, the dry run also checks the cluster's totals but places no camera, so near the limit the last rows can fit no single capture node. That was not run.

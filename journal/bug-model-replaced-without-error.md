@@ -9,3 +9,7 @@
 **Cost.** One batch counts as `detector_error` at such a change.
 
 **Test.** `TestModelThatIsReplacedWithoutErrorIsIdentifiedAgain` tries every pair of four layouts, and fails without the fix.
+
+**The same kind,** from that tester's reading, each with a test that fails without its fix. A transposed YOLOv8 export has YOLOX's shape without the objectness column, and missed everyone. It is now refused if the
+class count is known or is COCO's; with other classes and no names the two cannot be told apart (`TestTransposedYOLOv8OutputIsRefused`). After a firewall lost its state, each idle connection
+to the server cost a timeout of its own; a failed request now closes them all (`TestTimeoutClosesEveryIdleConnectionToTheServer`).

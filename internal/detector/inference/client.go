@@ -217,6 +217,7 @@ func (c *client) sendRequest(ctx context.Context, target *url.URL, header http.H
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
+		c.http.CloseIdleConnections() // Each of them could cost another timeout.
 		return nil, fmt.Errorf("%w: check --inference-url and that the server is running", err)
 	}
 	defer response.Body.Close()

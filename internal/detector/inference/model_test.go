@@ -1,6 +1,7 @@
 package inference
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -13,8 +14,10 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
@@ -350,4 +353,45 @@ func TestBinaryTensorsAreTriedAgainAfterRefusal(t *testing.T) {
 		require.NoError(t, model.Detect(t.Context(), []detector.Input{makeRedInput()})[0].Err)
 		require.Equal(t, index == 8, len(server.requests[index].binaryData) > 0, "request %d", index)
 	}
+}
+
+func TestTransposedYOLOv8OutputIsRefused(t *testing.T) {
+	output := makeRows(cellCount, 84, map[int][]float32{5: {80, 46, 32, 36, 0.8}, cellCount - 1: {112, 112, 30, 30}})
+	model := (&fakeServer{outputs: []Tensor{output}}).start(t, Layout{})
+	require.ErrorContains(t, model.Detect(t.Context(), []detector.Input{makeRedInput()})[0].Err, "no objectness")
+}
+
+// A firewall that has lost its state drops the packets of every established connection.
+func TestTimeoutClosesEveryIdleConnectionToTheServer(t *testing.T) {
+	const connectionCount = 4
+	var arrivals sync.WaitGroup
+	var knownClients sync.Map
+	arrivals.Add(connectionCount)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if _, isEstablished := knownClients.LoadOrStore(request.RemoteAddr, true); isEstablished {
+			<-request.Context().Done()
+			return
+		}
+		if request.URL.Path == "/open" {
+			arrivals.Done()
+			arrivals.Wait()
+		}
+		_, _ = io.WriteString(writer, "{}")
+	}))
+	defer server.Close()
+	c, err := newClient(Config{URL: server.URL})
+	require.NoError(t, err)
+	sendRequest := func(ctx context.Context, path string) error {
+		_, err := c.sendRequest(ctx, c.baseURL.JoinPath(path), nil, nil, maxResponseSize, new(any))
+		return err
+	}
+	var group errgroup.Group
+	for range connectionCount {
+		group.Go(func() error { return sendRequest(t.Context(), "open") })
+	}
+	require.NoError(t, group.Wait())
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, sendRequest(ctx, "infer"), context.DeadlineExceeded)
+	require.NoError(t, sendRequest(t.Context(), "infer"))
 }

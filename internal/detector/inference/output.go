@@ -104,6 +104,9 @@ func decodeYOLOX(in decoderInput) ([]object, error) {
 	}
 	// In an export with decode_in_inference, the last row's center is near the right edge and not near zero.
 	if output.Values[len(output.Values)-output.Shape[2]] > float32(in.inputSize.X)/2 {
+		if classCount := cmp.Or(in.labelCount, len(cocoLabels)); output.Shape[2] == 4+classCount {
+			return nil, in.newLayoutError(fmt.Sprintf("%d classes leave no objectness, as in a transposed YOLOv8 export", classCount))
+		}
 		return decodeYOLOv5(in)
 	}
 	return decodeScoredRows(in, func(cell int, row []float32) (box detector.Box) {
