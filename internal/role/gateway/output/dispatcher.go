@@ -48,7 +48,22 @@ type pendingMessage struct {
 	isRefusal bool
 }
 
-// cameraQueue has one camera's messages, which one goroutine sends in order.
+// queueKey selects a cameraQueue.
+type queueKey struct {
+	camera, site string
+	isSiteHealth bool
+}
+
+// getQueueKey gives the health events of a site's cameras one queue. A condition can start in an event of one camera
+// and end in an event of several, and in the cameras' queues such an event would make their alerts wait for each other.
+func getQueueKey(event *cluster.Event) queueKey {
+	if event.Type == cluster.EventHealth && event.Origin != nil {
+		return queueKey{site: event.Origin.Site, isSiteHealth: true}
+	}
+	return queueKey{camera: event.Camera}
+}
+
+// cameraQueue has the messages of one queueKey, which one goroutine sends in order.
 type cameraQueue struct {
 	messages  []pendingMessage
 	isFailing bool
@@ -89,7 +104,7 @@ type dispatcher struct {
 	group               sync.WaitGroup
 
 	mutex                      sync.Mutex
-	queues                     map[string]*cameraQueue
+	queues                     map[queueKey]*cameraQueue
 	pendingCount, failingCount int
 	// lastPromptSuccess is the end of the latest attempt that succeeded within slowAttemptDuration.
 	lastPromptSuccess time.Time
@@ -102,7 +117,7 @@ type dispatcher struct {
 func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Event) error,
 	refuse func(*cluster.Event, error)) *dispatcher {
 	return &dispatcher{
-		ctx: ctx, send: send, refuse: refuse, queues: map[string]*cameraQueue{}, finished: make(chan struct{}, 1),
+		ctx: ctx, send: send, refuse: refuse, queues: map[queueKey]*cameraQueue{}, finished: make(chan struct{}, 1),
 		slots: make(chan struct{}, maxInFlightCount), suspectSlots: make(chan struct{}, maxSuspectCount),
 		retryWindow: newRetryWindow(),
 	}
@@ -110,13 +125,13 @@ func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Even
 
 // queueMessage calls added.finish once the event is delivered or refused. It does not block.
 func (d *dispatcher) queueMessage(added pendingMessage) {
-	event := added.event
+	key := getQueueKey(added.event)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	queue := d.queues[event.Camera]
+	queue := d.queues[key]
 	if queue == nil {
 		queue = &cameraQueue{}
-		d.queues[event.Camera] = queue
+		d.queues[key] = queue
 	}
 	index := len(queue.messages)
 	if !added.isRefusal {
@@ -180,7 +195,7 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 		d.pendingCount--
 		d.setFailing(queue, false)
 		if isEmpty = len(queue.messages) == 0; isEmpty && queue.suspectSince == nil {
-			delete(d.queues, head.event.Camera)
+			delete(d.queues, getQueueKey(head.event))
 		}
 		d.mutex.Unlock()
 		head.finish()

@@ -25,6 +25,9 @@ const (
 	clientIDLength = 23
 	// statusType is the type of the retained message that says whether a gateway is connected.
 	statusType = "status"
+	// willTimeOffset dates a connection's last will after its online status, also for a subscriber that parses only
+	// milliseconds. The broker stores the will at the connection's start, so it cannot have the time of the end.
+	willTimeOffset = time.Millisecond
 )
 
 // brokerSender replaces its connection after a failure instead of letting a library reconnect, because
@@ -32,6 +35,7 @@ const (
 type brokerSender struct {
 	options     connectOptions
 	topicPrefix string
+	hasStatus   bool
 	connecting  singleflight.Group
 	lifetime    context.Context
 	cancel      context.CancelFunc
@@ -47,17 +51,14 @@ func newBrokerSender(spec api.OutputSpec, target *url.URL, outputID string) *bro
 		options: connectOptions{
 			spec: spec, target: target, clientID: ("faircam" + outputID + rand.Text())[:clientIDLength],
 		},
-		topicPrefix: cmp.Or(strings.Trim(target.Path, "/"), defaultTopicPrefix),
+		topicPrefix: cmp.Or(strings.Trim(target.Path, "/"), defaultTopicPrefix), hasStatus: outputID != "",
 	}
 	b.lifetime, b.cancel = context.WithCancel(context.Background())
-	if outputID != "" {
-		b.options.will = new(b.buildStatus(false))
-	}
 	return b
 }
 
-func (b *brokerSender) buildStatus(isOnline bool) publication {
-	event := &cluster.Event{Type: statusType, ID: rand.Text(), Time: clock.FromStd(time.Now())}
+func (b *brokerSender) buildStatus(isOnline bool, timestamp time.Time) publication {
+	event := &cluster.Event{Type: statusType, ID: rand.Text(), Time: clock.FromStd(timestamp)}
 	outgoing, _ := buildMessage(event, "", fmt.Appendf(nil, `{"online":%t}`, isOnline)) // The data is valid JSON.
 	return publication{topic: b.buildTopic(outgoing), payload: outgoing.body, isRetained: true}
 }
@@ -114,20 +115,23 @@ func (b *brokerSender) openConnection() (brokerConnection, error) {
 	}
 	ctx, cancel := context.WithTimeout(b.lifetime, attemptTimeout)
 	defer cancel()
-	options := b.options
+	options, connectTime := b.options, time.Now()
+	if b.hasStatus {
+		options.will = new(b.buildStatus(false, connectTime.Add(willTimeOffset)))
+	}
 	connection, err := connectVersion5(ctx, options)
 	if errors.Is(err, errRetainUnsupported) {
 		options.omitsRetain = true
 		connection, err = connectVersion5(ctx, options)
 	}
 	if errors.Is(err, errUnsupportedVersion) {
-		connection, err = connectVersion311(ctx, b.options)
+		connection, err = connectVersion311(ctx, options)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if b.options.will != nil {
-		status := b.buildStatus(true)
+	if b.hasStatus {
+		status := b.buildStatus(true, connectTime)
 		status.isRetained = !options.omitsRetain
 		// An access list that allows only the events' topics must not stop them.
 		if err = connection.publish(ctx, status); errors.Is(err, errDenied) {

@@ -1,9 +1,11 @@
 package output
 
 import (
+	"encoding/json"
 	"net"
 	"net/url"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 	"github.com/stretchr/testify/require"
@@ -12,7 +14,7 @@ import (
 )
 
 // serveVersion311 is a broker that refuses other versions as section 3.1.2.2 of MQTT 3.1.1 requires.
-func serveVersion311(socket net.Conn, sendsRefusal bool, topics chan<- string) {
+func serveVersion311(socket net.Conn, sendsRefusal bool, publications chan<- publication) {
 	defer socket.Close()
 	for {
 		packet, err := packets.ReadPacket(socket)
@@ -24,10 +26,10 @@ func serveVersion311(socket net.Conn, sendsRefusal bool, topics chan<- string) {
 			return
 		}
 		if isConnect {
-			topics <- "will " + request.WillTopic
+			publications <- publication{topic: "will " + request.WillTopic, payload: request.WillMessage}
 			_ = packets.NewControlPacket(packets.Connack).Write(socket)
 		} else if published, ok := packet.(*packets.PublishPacket); ok {
-			topics <- published.TopicName
+			publications <- publication{topic: published.TopicName, payload: published.Payload}
 			reply := packets.NewControlPacket(packets.Puback).(*packets.PubackPacket)
 			reply.MessageID = published.MessageID
 			_ = reply.Write(socket)
@@ -35,23 +37,44 @@ func serveVersion311(socket net.Conn, sendsRefusal bool, topics chan<- string) {
 	}
 }
 
+// startBrokerSender returns a sender to a broker of its own, and the wills and messages that the broker receives.
+func startBrokerSender(t *testing.T, sendsRefusal bool) (*brokerSender, <-chan publication) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	publications := make(chan publication, 3)
+	go func() {
+		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+			go serveVersion311(socket, sendsRefusal, publications)
+		}
+	}()
+	broker := newBrokerSender(api.OutputSpec{}, &url.URL{Scheme: "mqtt", Host: listener.Addr().String()}, "id")
+	t.Cleanup(broker.close)
+	return broker, publications
+}
+
+func TestEachConnectionHasItsOwnWillDatedAfterItsOnlineStatus(t *testing.T) {
+	broker, publications := startBrokerSender(t, true)
+	messageIDs := map[string]bool{}
+	for range 2 {
+		require.NoError(t, broker.connect(t.Context()))
+		var will, online api.OutputMessage
+		require.NoError(t, json.Unmarshal((<-publications).payload, &will))
+		require.NoError(t, json.Unmarshal((<-publications).payload, &online))
+		require.GreaterOrEqual(t, will.Time.Sub(online.Time), time.Millisecond)
+		messageIDs[will.ID], messageIDs[online.ID] = true, true
+		broker.getOpenConnection().close()
+	}
+	require.Len(t, messageIDs, 4)
+}
+
 func TestBrokerWithoutVersion5StillReceivesMessages(t *testing.T) {
 	for _, sendsRefusal := range []bool{true, false} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		topics := make(chan string, 3)
-		go func() {
-			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-				go serveVersion311(socket, sendsRefusal, topics)
-			}
-		}()
-		broker := newBrokerSender(api.OutputSpec{}, &url.URL{Scheme: "mqtt", Host: listener.Addr().String()}, "id")
-		defer broker.close()
+		broker, publications := startBrokerSender(t, sendsRefusal)
 		require.NoError(t, broker.sendMessage(t.Context(), message{eventType: "alert", site: "east", camera: "a"}))
 		require.Equal(t, "MQTT 3.1.1", broker.getProtocol())
 		require.Equal(t, []string{"will faircam/status", "faircam/status", "faircam/alert/east/a"},
-			[]string{<-topics, <-topics, <-topics})
+			[]string{(<-publications).topic, (<-publications).topic, (<-publications).topic})
 	}
 }
 

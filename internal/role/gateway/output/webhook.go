@@ -72,6 +72,8 @@ func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error
 	}
 	response, err := w.client.Do(request)
 	if err != nil {
+		// A firewall that has lost its state drops the idle connections too, and each would cost a retry its timeout.
+		w.client.CloseIdleConnections()
 		return errors.Unwrap(err) // the outer *url.Error repeats the URL, which may hold a secret
 	}
 	defer response.Body.Close()

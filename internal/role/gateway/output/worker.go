@@ -203,10 +203,13 @@ func (w *worker) encodeAndSend(ctx context.Context, event *cluster.Event) error 
 	if err := w.sender.connect(ctx); err != nil {
 		return err
 	}
-	if age := w.service.options.Clock.Now().Sub(event.Time); event.Alert != nil && age <= api.StaleAge {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(api.StaleAge-age, minAttemptTimeout))
-		defer cancel()
+	if event.Alert != nil {
+		nodeClock := w.service.options.Clock
+		if maxAge := nodeClock.Now().Sub(event.Time) + event.Alert.TimeError + nodeClock.ErrorBound(); maxAge <= api.StaleAge {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, max(api.StaleAge-maxAge, minAttemptTimeout))
+			defer cancel()
+		}
 	}
 	var outgoing message
 	data, err := w.service.options.EncodeData(event)

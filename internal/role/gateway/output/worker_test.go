@@ -64,6 +64,19 @@ func TestAlertThatAgesDuringAnAttemptIsSentAsStale(t *testing.T) {
 	}
 }
 
+func TestAttemptEndsWhenTheTimeErrorMakesItsAlertStale(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		options := Options{GetSite: func(*cluster.Event) string { return "" }}
+		options.Clock = clock.New()
+		options.EncodeData = func(*cluster.Event) ([]byte, error) { return []byte("{}"), nil }
+		start := time.Now()
+		w := &worker{sender: &delayedSender{sendTime: start.Add(9 * time.Second)}, service: &Service{options: options}}
+		event := &cluster.Event{Time: options.Clock.Now(), Alert: &cluster.Alert{TimeError: 2 * time.Second}}
+		require.ErrorIs(t, w.encodeAndSend(t.Context(), event), context.DeadlineExceeded)
+		require.Equal(t, api.StaleAge-event.Alert.TimeError, time.Since(start))
+	})
+}
+
 func TestRetryOmitsRefusalsThatTheOutputNoLongerSelects(t *testing.T) {
 	w := &worker{ctx: t.Context(), service: &Service{options: Options{
 		GetSite: func(event *cluster.Event) string { return event.Camera },
