@@ -14,6 +14,8 @@ const maxSiteHistory = 32
 type FormerSite struct {
 	Site  string     `cbor:"Site"`
 	Until clock.Time `cbor:"Until"`
+	// CameraName is the camera's last name in Site. It is empty in an entry of an earlier release.
+	CameraName string `cbor:"CameraName,omitempty"`
 }
 
 // SitePeriod is an interval in which a camera had one site.
@@ -27,10 +29,10 @@ func (c *Camera) ExtendSiteHistory(site string, now clock.Time) []FormerSite {
 	if site == c.Spec.Site {
 		return c.SiteHistory
 	}
-	history := append(slices.Clone(c.SiteHistory), FormerSite{Site: c.Spec.Site, Until: now})
+	history := append(slices.Clone(c.SiteHistory), FormerSite{Site: c.Spec.Site, Until: now, CameraName: c.Spec.Name})
 	if len(history) > maxSiteHistory {
 		history = history[1:]
-		history[0].Site = ""
+		history[0].Site, history[0].CameraName = "", ""
 	}
 	return history
 }
@@ -51,17 +53,22 @@ func (c *Camera) GetSiteAt(instant clock.Time) string {
 	if instant < c.AdmittedAt {
 		return ""
 	}
-	for _, former := range c.SiteHistory {
-		if instant < former.Until {
-			return former.Site
-		}
-	}
-	return c.Spec.Site
+	site, _ := c.getSiteAndName(instant)
+	return site
 }
 
-// GetOriginAt returns the origin of an event that the camera has at an instant.
-func (c *Camera) GetOriginAt(instant clock.Time) *EventOrigin {
-	return &EventOrigin{
-		Site: c.GetSiteAt(max(instant, c.AdmittedAt)), CameraName: c.Spec.Name, Priority: c.Spec.Priority,
+func (c *Camera) getSiteAndName(instant clock.Time) (site, name string) {
+	for _, former := range c.SiteHistory {
+		if instant < former.Until {
+			return former.Site, former.CameraName
+		}
 	}
+	return c.Spec.Site, c.Spec.Name
+}
+
+// GetOriginAt returns the origin of an event that the camera has at an instant. Its CameraName is the latest one
+// of that instant's SitePeriod.
+func (c *Camera) GetOriginAt(instant clock.Time) *EventOrigin {
+	site, name := c.getSiteAndName(max(instant, c.AdmittedAt))
+	return &EventOrigin{Site: site, CameraName: name, Priority: c.Spec.Priority}
 }

@@ -179,12 +179,13 @@ func (s *server) buildManifest(call *request, interval clock.Interval, stored st
 	tailCause string) (evidence.Manifest, error) {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
+	cameraName := call.camera.GetOriginAt(interval.Start).CameraName
 	if len(content) > 0 {
 		interval.Start = min(interval.Start, content[0].Start)
 	}
 	covered, err := s.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
 	manifest := evidence.Manifest{
-		Camera: call.camera.ID, CameraName: call.camera.Spec.Name, Site: call.getSite(),
+		Camera: call.camera.ID, CameraName: cameraName, Site: call.getSite(),
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}

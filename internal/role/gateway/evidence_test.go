@@ -59,3 +59,32 @@ func TestExportUntilNowStatesTheEndThatSelectsItAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.WithinRange(t, end, earliest.Std(), f.getTime().Std())
 }
+
+func TestManifestHasTheCameraNameOfItsSite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	start := f.putCamera("a", "east")
+	putCamera := func(site, name string) {
+		_, err := f.client.PutCamera(t.Context(), "a",
+			api.CameraSpec{MainURL: cameraURL, SubURL: cameraURL, Site: site, Name: name})
+		require.NoError(t, err)
+	}
+	putCamera("east", "Platform 1")
+	putCamera("west", "Cash room door")
+	camera, _ := f.server.control.GetCamera("a")
+	movedAt := camera.SiteHistory[0].Until
+	f.recordFrames("a", newOpaqueFrames(start, movedAt.Sub(start)+3*time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	key, err := evidence.ParsePublicKey([]byte(f.get("/evidence-key.pem").body))
+	require.NoError(t, err)
+	for site, name := range map[string]string{"east": "Platform 1", "west": "Cash room door"} {
+		reply := f.send(f.createToken("viewer", site).Token, http.MethodGet,
+			fmt.Sprintf("/cameras/a/evidence.zip?start=%s&end=%s", start, movedAt.Add(2*time.Second)), "")
+		require.Equal(t, http.StatusOK, reply.status, reply.body)
+		path := filepath.Join(t.TempDir(), "export.zip")
+		require.NoError(t, os.WriteFile(path, []byte(reply.body), 0o600))
+		manifest, err := evidence.VerifyArchive(path, key)
+		require.NoError(t, err)
+		require.Equal(t, []string{site, name}, []string{manifest.Site, manifest.CameraName})
+	}
+}
