@@ -51,7 +51,7 @@ type TokenRequest struct {
 	Name       string   `json:"name" minLength:"1" maxLength:"128" doc:"What the token is for."`
 	User       string   `json:"user,omitempty" maxLength:"128" doc:"The token acts as this user and never has more access."`
 	Role       string   `json:"role,omitempty" enum:"viewer,operator,admin" doc:"Default: the user's. Required without user."`
-	Sites      []string `json:"sites,omitempty" maxItems:"250" doc:"Default: the user's, or every site without user."`
+	Sites      []string `json:"sites,omitempty" maxItems:"250" doc:"Default: those that the user has now, or every site without user. A site that the user gets later is not added."`
 	TTLSeconds int64    `json:"ttl_seconds,omitempty" minimum:"1" maximum:"315360000" doc:"Default: the token does not expire."`
 }
 

@@ -40,6 +40,7 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 		spec.Role, spec.Sites = users[index].Role, users[index].Sites
 		precondition = apiclient.RequireETag(users[index].ETag)
 	}
+	formerSites := spec.Sites
 	setIfGiven(&spec.Role, c.Role)
 	if c.AllSites || len(c.Site) > 0 {
 		spec.Sites = c.Site
@@ -55,7 +56,30 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 		printNote("%s has no password: set one with --password-stdin, or run `faircam token create NAME --user %[1]s`.",
 			user.Name)
 	}
+	if !includesSites(formerSites, user.Sites) {
+		printNarrowerTokens(ctx, s, user)
+	}
 	return s.printResult(user, "%s has role %s at %s.", user.Name, user.Role, formatSites(user.Sites))
+}
+
+// includesSites reports whether granted has all of required. An empty list means every site.
+func includesSites(granted, required []string) bool {
+	return len(granted) == 0 ||
+		len(required) > 0 && !slices.ContainsFunc(required, func(site string) bool { return !slices.Contains(granted, site) })
+}
+
+// printNarrowerTokens names the tokens of user that lack one of its sites, because a token never gains a site.
+func printNarrowerTokens(ctx context.Context, s *Session, user api.User) {
+	tokens, err := s.ListTokens(ctx)
+	if err != nil { // The user is changed, so the command has succeeded.
+		printNote("The tokens of %s keep their sites: see `faircam token list`.", user.Name)
+	}
+	for _, token := range tokens {
+		if token.Owner == user.Name && !includesSites(token.Sites, user.Sites) {
+			printNote("Token %s (%s) stays limited to %s: replace it with `faircam token create` if it needs the other sites.",
+				token.ID, token.Name, formatSites(token.Sites))
+		}
+	}
 }
 
 // Validate is called by kong.
@@ -106,7 +130,7 @@ type tokenCreateCommand struct {
 	Name     string   `arg:"" help:"What the token is for."`
 	User     string   `help:"The token acts as this user and ends with it. Without it, the token ends with the user who creates it."`
 	Role     string   `help:"viewer, operator or admin. Default: the user's."`
-	Site     []string `sep:"none" help:"Limit the token to this site. Repeat it for several."`
+	Site     []string `sep:"none" help:"Limit the token to this site. Repeat it for several. Default: the user's present sites, without later additions."`
 	Lifetime Duration `placeholder:"DURATION" help:"Such as 90d. Default: the token does not expire."`
 }
 

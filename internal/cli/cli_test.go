@@ -95,6 +95,10 @@ func TestAccessCommands(t *testing.T) {
 	clitest.WaitUntil(t, "the refusal is logged", func() bool {
 		return strings.Contains(admin.Run("audit", "--user", "mei"), "remove_camera  403")
 	})
+	_, notes, err := admin.Try("user", "set", "mei", "--site", "Harbor, east", "--site", "Central")
+	require.NoError(t, err)
+	require.Contains(t, notes, "(laptop) stays limited to Harbor, east")
+	require.Len(t, clitest.RunJSON[[]api.Camera](operator, "camera", "list"), 1, "a token never gains a site")
 	for _, token := range clitest.RunJSON[[]api.Token](admin, "token", "list") {
 		if token.Name == "laptop" {
 			admin.Run("token", "revoke", token.ID)
