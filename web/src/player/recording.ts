@@ -12,6 +12,10 @@ import { addLeadIn, addOverlap, parsePlaylist, type MediaSegment } from './playl
 const PLAYLIST_EXTENT = { before: 30 * SECOND, after: 5 * MINUTE };
 /** Used after status 503, which the gateway returns when any part of the interval is unavailable. */
 const REDUCED_PLAYLIST_EXTENT = { before: 0, after: 10 * SECOND };
+/** Used in turn after status 403, which the gateway returns when the camera left the user's sites and returned. */
+const SINGLE_SITE_PLAYLIST_EXTENTS = [REDUCED_PLAYLIST_EXTENT, { before: 0, after: SECOND }, { before: 0, after: 40 }];
+/** Checks of an absence are aligned to this duration, so that they share entries in the audit log. */
+const ABSENCE_CHECK_MS = 10 * SECOND;
 const PLAYLIST_RELOAD_INTERVAL_MS = 500;
 export const RETRY_DELAY_MS = 2 * SECOND;
 const LOAD_TIMEOUT_MS = 15 * SECOND;
@@ -27,7 +31,7 @@ export const isWaiting = ({ state }: { state: string }) => state === 'loading' |
 interface Listing {
   window: Interval;
   segments: MediaSegment[];
-  /** A time before this that is in no segment has no video. */
+  /** A time before this that is in no segment has no video, unless a capture node stores it late. */
   completeUntil: number;
 }
 
@@ -38,14 +42,21 @@ interface Download {
   retryTime: number;
 }
 
+const getWindow = (time: number, { before, after } = PLAYLIST_EXTENT) => ({ start: time - before, end: time + after });
+
 const convertError = (error: unknown): Absence =>
   hasStatus(error, 404, 410) ? { state: 'no_video' } : { state: 'failed', message: describeError(error) };
+
+/** Returns true if a part of interval is in none of segments, which do not overlap. */
+const hasHole = (segments: MediaSegment[], { start, end }: Interval) =>
+  segments.reduce((until, segment) => (containsTime(segment, until) ? segment.end : until), start) < end;
 
 /** One camera's stored video around the playhead. Each segment loads and fails by itself. */
 export class Recording {
   private listing?: Listing;
   private listingFailure?: Absence;
   private nextListingTime = 0;
+  private nextHoleReloadTime = 0;
   /** That of the first clip that did not start with an IDR picture. */
   private startType: StartType = 'idr';
   private readonly downloads = new Map<string, Download>();
@@ -59,8 +70,11 @@ export class Recording {
   loadAround(time: number, lookAheadMs: number): void {
     const needed = { start: time - MAX_REORDER_MS, end: time + lookAheadMs };
     const listing = this.getListing(time);
-    if ((!listing || listing.completeUntil < needed.end) && performance.now() >= this.nextListingTime)
-      void this.loadListing(time);
+    const isOutdated =
+      !listing ||
+      listing.completeUntil < needed.end ||
+      (performance.now() >= this.nextHoleReloadTime && hasHole(listing.segments, { start: time, end: needed.end }));
+    if (isOutdated && performance.now() >= this.nextListingTime) void this.loadListing(time, needed.end);
     const segments = listing?.segments.filter((segment) => hasOverlap(segment, needed)) ?? [];
     for (const [key, download] of this.downloads) {
       const isListed = segments.some(({ url }) => url.href === key);
@@ -85,8 +99,7 @@ export class Recording {
     if (!listing) return this.listingFailure ?? { state: 'loading' };
     const index = listing.segments.findLastIndex(({ start }) => start <= time);
     const [previous, segment] = [listing.segments[index - 1], listing.segments[index]];
-    const unlisted: Absence =
-      time < listing.completeUntil ? { state: 'no_video' } : (this.listingFailure ?? { state: 'pending' });
+    const unlisted: Absence = this.listingFailure ?? { state: time < listing.completeUntil ? 'no_video' : 'pending' };
     // Past completeUntil, a clip can lack B-frames that show before its last frame.
     if (!segment || time >= Math.min(segment.end + MAX_REORDER_MS, listing.completeUntil)) return unlisted;
     const result = this.findSegmentClip(segment, time);
@@ -139,22 +152,47 @@ export class Recording {
     return this.listing && containsTime(this.listing.window, time) ? this.listing : undefined;
   }
 
-  private async loadListing(time: number): Promise<void> {
+  private async loadListing(time: number, neededUntil: number): Promise<void> {
     this.nextListingTime = Infinity;
     const current = this.getListing(time);
-    const getWindow = ({ before, after }: typeof PLAYLIST_EXTENT) => ({ start: time - before, end: time + after });
     // Reloads of one window share one entry in the audit log.
-    const window = current && current.completeUntil < current.window.end ? current.window : getWindow(PLAYLIST_EXTENT);
+    const isReload = current && (current.completeUntil < current.window.end || neededUntil <= current.window.end);
     try {
-      this.listing = await this.fetchListing(window).catch((error: unknown) => {
-        if (!hasStatus(error, 503)) throw error;
-        return this.fetchListing(getWindow(REDUCED_PLAYLIST_EXTENT));
-      });
-      this.listingFailure = undefined;
+      const listing = await this.fetchReducibleListing(isReload ? current.window : getWindow(time), time);
+      this.listingFailure = await this.checkAbsence(listing, time);
+      this.listing = listing;
     } catch (error) {
       this.listingFailure = convertError(error);
     }
     this.nextListingTime = performance.now() + (this.listingFailure ? RETRY_DELAY_MS : PLAYLIST_RELOAD_INTERVAL_MS);
+    this.nextHoleReloadTime = performance.now() + RETRY_DELAY_MS;
+  }
+
+  /** Lists window or, if the gateway refuses that, a smaller one from time. */
+  private async fetchReducibleListing(window: Interval, time: number): Promise<Listing> {
+    let reply = this.fetchListing(window);
+    for (const extent of SINGLE_SITE_PLAYLIST_EXTENTS) {
+      reply = reply.catch((error: unknown) => {
+        if (!hasStatus(error, 403) && !(hasStatus(error, 503) && extent === REDUCED_PLAYLIST_EXTENT)) throw error;
+        return this.fetchListing(getWindow(time, extent));
+      });
+    }
+    return reply;
+  }
+
+  /**
+   * Returns a failure if listing lacks the video at time because that is not stored yet. The gateway omits such video
+   * from a window that ends in the future, and returns status 503 for one that ends in the past.
+   */
+  private async checkAbsence(listing: Listing, time: number): Promise<Absence | undefined> {
+    const { window, segments, completeUntil } = listing;
+    if (completeUntil === window.end || time >= completeUntil || segments.some((item) => containsTime(item, time)))
+      return undefined;
+    const end = Math.floor(Math.min(time + ABSENCE_CHECK_MS, completeUntil) / ABSENCE_CHECK_MS) * ABSENCE_CHECK_MS;
+    return this.fetchListing({ start: end - ABSENCE_CHECK_MS, end }).then(
+      () => undefined,
+      (error: unknown) => (hasStatus(error, 403) ? undefined : convertError(error)),
+    );
   }
 
   private async fetchListing(window: Interval): Promise<Listing> {
