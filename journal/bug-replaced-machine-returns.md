@@ -12,3 +12,8 @@ afterwards, so that a simultaneous revocation still wins. The leader removes the
 A cloned machine has the original's certificate, so it is still refused only while the leader hears the original.
 
 **Test.** `TestReplacedMachineCannotUseItsNamesAgain` fails without the revocation, and without the removal. The tester's three scripts print OK, one run each.
+
+**Two regressions,** found by the control tester, a model. A revoked node could not tell its refusal from an outage of control, so a replaced machine that booted worked from its persisted view: it took
+one-session cameras and sent alerts to webhooks. Before, `duplicate_node` had stopped it. A control node now tells a revoked peer the address that is registered for its name, and the node exits if that is another.
+A node that is only revoked keeps spooling, since that can be a mistake. The status no longer names the returned machine. Second, a repeated `join --replace` revoked the first attempt's nodes, which kept running with their
+old certificates. It now restarts them. `TestRepeatedReplacementRestartsItsUnregisteredNode` and the end of the first test fail without these fixes.

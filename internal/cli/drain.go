@@ -83,13 +83,14 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, selectCh
 			printNote("%s stays removed. `faircam undrain %s` takes it back.", node.Name, node.Name)
 		}
 	}
-	for index, node := range nodes {
-		if err := begin(ctx, node.Name); err != nil && index > 0 {
-			return fmt.Errorf("%w; the nodes before %s were changed, which `faircam undrain %s` reverts", err, node.Name,
-				t.Target)
+	var changedNames []string
+	for _, node := range nodes {
+		if err := begin(ctx, node.Name); err != nil && len(changedNames) > 0 {
+			return fmt.Errorf("%w; the nodes %v were changed, which `faircam undrain NODE` reverts for each", err, changedNames)
 		} else if err != nil {
 			return err
 		}
+		changedNames = append(changedNames, node.Name)
 	}
 	if t.NoWait {
 		outcome, isDone = "changing its state; see `faircam status`", func(api.Node) bool { return true }

@@ -3,6 +3,7 @@ package install
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -46,6 +47,9 @@ func (c *JoinCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := c.installNodes(ctx, membership); err != nil {
 		return err
 	}
+	if err := c.stopRevokedNodes(ctx, membership); err != nil {
+		return err
+	}
 	if err := c.endRestore(); err != nil {
 		return err
 	}
@@ -57,6 +61,19 @@ func (c *JoinCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		return err
 	}
 	return printResult(result, c.JSON)
+}
+
+// stopRevokedNodes stops the nodes whose certificates this join has revoked, such as those of an earlier attempt that
+// have not registered. A running node never reads its credentials again.
+func (c *JoinCommand) stopRevokedNodes(ctx context.Context, membership enrollment.Membership) error {
+	for _, role := range c.listRoles() {
+		if slices.Contains(membership.ReplacedNodes, enrollment.GetNodeName(c.Machine, role)) {
+			if err := c.stopNode(ctx, role); err != nil {
+				return fmt.Errorf("stop the %s node: %w", role, err)
+			}
+		}
+	}
+	return nil
 }
 
 // TokenOptions are the flags of the commands that issue a join token.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
@@ -39,9 +40,36 @@ func TestReplacedMachineCannotUseItsNamesAgain(t *testing.T) {
 	})
 	m.Run("start", "--directory", "m4")
 	waitForAliveCount(t, admin, 7)
-	for _, node := range clitest.RunJSON[api.Status](admin, "status").Nodes {
-		isReplaced := node.Machine == "m3" && node.Role != "detect"
-		require.Equal(t, isReplaced, strings.HasPrefix(node.Address, m.subnet+".4:"), node.Name)
+	for _, member := range clitest.RunJSON[api.Status](admin, "status").Nodes {
+		isReplaced := member.Machine == "m3" && member.Role != "detect"
+		require.Equal(t, isReplaced, strings.HasPrefix(member.Address, m.subnet+".4:"), member.Name)
+	}
+	for _, role := range []string{"record", "capture"} {
+		clitest.WaitUntil(t, "the replaced "+role+" node has exited", func() bool {
+			return node.FindLockHolder(m.GetPath("m3/"+role)) == 0
+		})
+		require.Contains(t, m.ReadFile("m3/"+role+".log"), "was replaced by the one at "+m.subnet+".4:")
 	}
 	m.Run(m.buildArguments(5, "join", first.JoinToken, "--roles", "detect")...)
+}
+
+func TestRepeatedReplacementRestartsItsUnregisteredNode(t *testing.T) {
+	t.Parallel()
+	m := newMachines(t)
+	first := clitest.RunJSON[installation](m.Shell, m.buildArguments(1, "init", "--roles", "gateway")...)
+	admin := m.WithGateway(first.APIURL, first.AdminToken)
+	m.Run(m.buildArguments(2, "join", first.JoinToken, "--roles", "detect")...)
+	m.killMachine("m2")
+	replacement := m.buildArguments(3, "join", first.JoinToken, "--roles", "detect", "--machine", "m2", "--replace")
+	clitest.WaitUntil(t, "the failure is stored", func() bool {
+		_, _, err := m.Try(append(replacement, "--no-start")...)
+		return err == nil
+	})
+	config := m.ReadFile("m3/detect.yaml")
+	m.WriteFile("m3/detect.yaml", strings.ReplaceAll(config, m.subnet+".1:7300", m.subnet+".9:7300"))
+	m.RunFailing("start", "--directory", "m3", "--timeout", "1s")
+	require.NotZero(t, node.FindLockHolder(m.GetPath("m3/detect")))
+
+	m.Run(append(replacement, "--timeout", "30s")...)
+	waitForAliveCount(t, admin, 3)
 }

@@ -64,6 +64,8 @@ type Client struct {
 	duplicateSince atomic.Pointer[time.Time]
 	abortConnect   context.CancelCauseFunc
 	cancelWatch    atomic.Pointer[context.CancelFunc]
+	// refusingAddresses has, as keys, the control addresses whose connections have failed since the last checkReplacement.
+	refusingAddresses sync.Map
 
 	cancel context.CancelFunc
 	group  sync.WaitGroup
@@ -92,6 +94,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	c.cancel, c.router = cancel, newRouter(lifetime, c.listControlAddresses()[0])
 	c.group.Go(func() { c.sendHeartbeats(lifetime) })
 	c.group.Go(func() { c.watchView(lifetime) })
+	c.group.Go(func() { c.watchForReplacement(lifetime) })
 	c.group.Go(func() { c.persistView(lifetime, persistedRevision, persistedWallOffset) })
 
 	waitContext := ctx

@@ -226,7 +226,9 @@ func (s *heartbeatSender) callAddress(ctx context.Context, address string, heart
 	result := heartbeatResult{address: address, sentTime: heartbeat.Time, sentAt: time.Now()}
 	result.HeartbeatReply, result.err = HeartbeatMethod.Call(ctx, s.connection, address, heartbeat)
 	result.receivedAt = time.Now()
-	if result.err == nil && result.Err != nil {
+	if status.Code(result.err) == codes.Unavailable {
+		s.refusingAddresses.Store(address, nil)
+	} else if result.err == nil && result.Err != nil {
 		result.err = result.Err
 	}
 	s.recordDuplicateRefusal(result.err)

@@ -44,6 +44,8 @@ type Membership struct {
 	// ControlAddresses are the RPC addresses of the control nodes.
 	ControlAddresses []string      `json:"control_addresses"`
 	Retention        time.Duration `json:"retention_ns"`
+	// ReplacedNodes are the names whose earlier certificates this join has revoked.
+	ReplacedNodes []string `json:"replaced_nodes,omitempty"`
 }
 
 // GetNodeName returns the name of a machine's node of one role.

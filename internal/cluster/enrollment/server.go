@@ -91,6 +91,7 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 		return membership, status, err
 	}
 	membership = describeControlNodes(state.nodes, GetNodeName(machine.Name, cluster.RoleControl))
+	membership.ReplacedNodes = state.revokedNames
 	if len(membership.ControlAddresses) == 0 {
 		return membership, http.StatusServiceUnavailable, errors.New("no control node has registered yet")
 	}
@@ -106,7 +107,7 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGeneration pki.Generation) (joinState, int, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
 	defer cancel()
-	revokedNames := map[string]bool{}
+	var revokedNames []string
 	for {
 		state, err := s.fetchState(ctx, machine)
 		if err != nil {
@@ -119,12 +120,13 @@ func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGener
 		if err != nil {
 			return state, http.StatusConflict, err
 		}
-		replacedNames = slices.DeleteFunc(replacedNames, func(name string) bool { return revokedNames[name] })
+		replacedNames = slices.DeleteFunc(replacedNames, func(name string) bool { return slices.Contains(revokedNames, name) })
 		if len(replacedNames) == 0 {
+			state.revokedNames = revokedNames
 			return state, http.StatusOK, nil
 		}
 		for _, name := range replacedNames {
-			revokedNames[name] = true
+			revokedNames = append(revokedNames, name)
 			if err := controlclient.AdvanceGeneration(ctx, s.executeRequest, s.env.Clock.Now().Std(),
 				controlclient.NodeRevocationKind, name); err != nil {
 				return state, http.StatusServiceUnavailable, err
@@ -138,6 +140,7 @@ type joinState struct {
 	nodes           []cluster.Node
 	nodeGenerations map[cluster.Role]pki.Generation
 	tokenGeneration pki.Generation
+	revokedNames    []string // by claimNodeNames
 }
 
 // fetchState reads the generation of tokens last, and the revocation of a node raises it first. A token

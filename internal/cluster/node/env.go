@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,9 @@ type Env struct {
 
 	ready    atomic.Bool
 	lockFile *os.File
+	// aborted ends with the cause that is passed to abort. Run then interrupts the role.
+	aborted context.Context
+	abort   context.CancelCauseFunc
 }
 
 // Open locks the data directory and starts the RPC server.
@@ -58,6 +62,7 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 		Incarnation: rand.Text(), Logger: logger.With("node", config.Name), Clock: clock.New(),
 		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}),
 	}
+	env.aborted, env.abort = context.WithCancelCause(context.Background())
 	env.Metrics = newRegistry(env)
 	if config.Role != cluster.RoleDetect {
 		if env.Cipher, err = segment.NewCipher(credentials.DataKey); err != nil {

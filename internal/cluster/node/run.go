@@ -55,7 +55,13 @@ func Run(ctx context.Context, config Config, runRole func(context.Context, *Env)
 
 	env.Logger.Info("node started", "role", config.Role, "machine", env.Config.Machine,
 		"address", env.Config.Advertise, "metrics_address", listener.Addr().String())
-	if err := runRole(ctx, env); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+	ctx, interrupt := context.WithCancelCause(ctx)
+	defer interrupt(nil)
+	context.AfterFunc(env.aborted, func() { interrupt(ErrInterrupted) })
+	err = runRole(ctx, env)
+	if cause := context.Cause(env.aborted); cause != nil {
+		return cause
+	} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
 	env.Logger.Info("node stopped")

@@ -109,5 +109,5 @@ func (c *Client) dial(ctx context.Context, address, protocol string) (*peerConn,
 	}
 	config := c.tlsConfig.Clone()
 	config.NextProtos = []string{protocol}
-	return authenticate(ctx, conn, tls.Client, config, c.partition, c.Revocations)
+	return authenticate(ctx, conn, tls.Client, config, c.partition, c.Revocations, func(*peerConn) {})
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -47,9 +48,10 @@ func (c *peerConn) Close() error {
 	return c.socket.Close()
 }
 
-// authenticate runs the TLS handshake on conn, and closes conn on failure.
+// authenticate runs the TLS handshake on conn, and closes conn on failure. It first passes a revoked peer's connection
+// to onRevoked.
 func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
-	partition *Partition, revocations *Revocations) (*peerConn, error) {
+	partition *Partition, revocations *Revocations, onRevoked func(*peerConn)) (*peerConn, error) {
 	transport := newSocket(conn)
 	secure := wrap(transport, config)
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -65,6 +67,9 @@ func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.C
 	}
 	authenticated := &peerConn{Conn: secure, socket: transport, peer: identity, revocations: revocations}
 	if err := revocations.admitConnection(authenticated); err != nil {
+		if errors.Is(err, ErrRevoked) {
+			onRevoked(authenticated)
+		}
 		_ = conn.Close()
 		return nil, fmt.Errorf("node %q at %s: %w", identity.Name, identity.Addr, err)
 	}

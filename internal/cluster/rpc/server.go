@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -27,9 +28,11 @@ type Server struct {
 	grpcConns chan net.Conn
 	methods   sync.Map // full method name to func(grpc.ServerStream) error
 	protocols sync.Map // protocol name to func(context.Context, *FrameConn)
-	ctx       context.Context
-	cancel    context.CancelFunc
-	group     sync.WaitGroup
+	// getNodeAddress is nil until ServeNodeAddresses.
+	getNodeAddress atomic.Pointer[func(name string) string]
+	ctx            context.Context
+	cancel         context.CancelFunc
+	group          sync.WaitGroup
 }
 
 // NewServer starts serving a TCP listener. partition is nil unless fault injection is enabled.
@@ -80,7 +83,7 @@ func (s *Server) acceptConnections() {
 
 func (s *Server) serveConnection(accepted net.Conn) {
 	ctx, cancel := context.WithTimeout(s.ctx, handshakeTimeout)
-	conn, err := authenticate(ctx, accepted, tls.Server, s.tlsConfig, s.partition, &s.Revocations)
+	conn, err := authenticate(ctx, accepted, tls.Server, s.tlsConfig, s.partition, &s.Revocations, s.answerRevokedPeer)
 	cancel()
 	if err != nil {
 		return

@@ -79,6 +79,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	controlclient.ExecuteMethod.Handle(env.Server, rpc.FromAnyRole, s.handleRequest)
 	controlclient.HeartbeatMethod.Handle(env.Server, rpc.FromAnyRole, s.handleHeartbeat)
 	controlclient.WatchStream.Handle(env.Server, rpc.FromAnyRole, s.handleWatch)
+	env.Server.ServeNodeAddresses(s.getNodeAddress)
 	for {
 		member, err := s.manager.Start(ctx)
 		if err == nil {
@@ -175,6 +176,13 @@ func (s *server) stopLeader() {
 	if current := s.leader.Swap(nil); current != nil {
 		current.stop()
 	}
+}
+
+func (s *server) getNodeAddress(name string) string {
+	if replica := s.replica.Load(); replica != nil {
+		return replica.getNode(name).Address
+	}
+	return ""
 }
 
 func (s *server) mayJoin(name string) bool {

@@ -22,4 +22,6 @@ type Environment struct {
 	Clock                        *clock.Clock
 	Client                       *rpc.Client
 	Server                       *rpc.Server
+	// Abort makes the node save its data and exit with cause.
+	Abort func(cause error)
 }
