@@ -8,3 +8,6 @@
 was refused halfway, unless the machine was drained before.
 
 **Cost.** In that last case each removed node needs an `undrain` by its name. **Test:** `TestDrainAndUndrainOfAMachineOmitItsRemovedRole`.
+
+The control tester, a model, found that `undrain MACHINE` then no longer reverted a refused decommission of a drained machine, although the error said so. The two states look alike, so the error now names the nodes to undrain.
+That text has no test.
