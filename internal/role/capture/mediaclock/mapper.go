@@ -126,6 +126,11 @@ func (s *Session) ObserveFrame(sample Sample) (Position, bool) {
 	if !s.startup.isAnchored {
 		mediaTimeLimit += maxBacklog / 2
 	}
+	// All frames so far may be cached ones that a silence followed. Their arrival has then not shown their age.
+	if mediaTime, _ := s.unwrapper.locateTimestamp(sample.Timestamp); s.origin.isInFirstWindow() &&
+		s.origin.earliest.Add(mediaTime) <= sample.Arrival {
+		mediaTimeLimit = max(mediaTimeLimit, mediaTime)
+	}
 	position := s.unwrapper.locateFrame(sample, mediaTimeLimit)
 	if position.steppedBack && s.startup.isAnchored {
 		s.checkpoint = &checkpoint{state: s.state}
@@ -233,7 +238,7 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	// A decode time is an estimate, which can lie after the presentation time that bounds the origin.
 	captureTime = max(min(captureTime, position.sample.Arrival), s.lastTime.Add(minFrameSpacing))
 	s.presentationOffset = max(presentationTime.Sub(captureTime), 0)
-	s.timeError = max(captureTime.Sub(s.origin.earliest.Add(position.decode)), 0) + minTimeError
+	s.timeError = max(captureTime.Sub(s.origin.earliest.Add(min(position.decode, position.presentation))), 0) + minTimeError
 	s.lastTime, s.lastDecode = captureTime, position.decode
 	return captureTime, true
 }

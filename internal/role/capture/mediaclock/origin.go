@@ -89,6 +89,9 @@ func (o *originBounds) observeFrame(position Position) {
 	o.resolveContradiction()
 }
 
+// isInFirstWindow reports whether all frames so far have arrived within windowDuration of the first.
+func (o *originBounds) isInFirstWindow() bool { return o.previousBound == 0 }
+
 // raiseEarliest applies a lower bound, unless the upper bound disproves it.
 func (o *originBounds) raiseEarliest(bound clock.Time) {
 	if bound.Sub(o.getLatest()) < minTimeError {

@@ -31,6 +31,8 @@ type unwrapper struct {
 	// The frame with the latest presentation time, as received and in unwrapped ticks without steps.
 	newestTimestamp uint32
 	newestTicks     int64
+	previousTicks   int64 // newestTicks before its last increase
+	latestDecode    time.Duration
 	lastArrival     clock.Time
 	jumpTicks       int64 // the advance of the last frame, if it had Position.MayLowerRate
 	// interAdvances has the advances before frames that are not keyframes, which no loss can lengthen.
@@ -85,6 +87,9 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 	u.gop.addFrame(position, advanceTicks)
 	position.IsLeading = u.gop.leadingCount > 0
 	position.presentation = convertToDuration(u.newestTicks + advanceTicks)
+	if advanceTicks > 0 {
+		u.previousTicks = u.newestTicks
+	}
 	u.newestTimestamp, u.newestTicks = sample.Timestamp-uint32(min(advanceTicks, 0)), u.newestTicks+max(advanceTicks, 0)
 	// The keyframe of a closed GOP interrupts the pattern, which continues after it.
 	if !sample.Keyframe || convertToDuration(advanceTicks) > u.order.getInterval()*3/2 {
@@ -96,7 +101,11 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 			u.interAdvances.addAdvance(convertToDuration(advanceTicks))
 		}
 	}
-	position.decode = u.order.assignDecodeTime(position)
+	// A keyframe's estimate can follow its leading frames. A return to their times would be taken for a later origin.
+	if position.decode = u.order.assignDecodeTime(position); u.frameCount > 0 {
+		position.decode = max(position.decode, u.latestDecode)
+	}
+	u.latestDecode = position.decode
 	u.history[u.frameCount%historySize] = getIdentity(sample)
 	u.frameCount++
 	u.lastArrival = sample.Arrival
@@ -140,7 +149,9 @@ func (u *unwrapper) classifyAdvance(sample Sample, mediaTimeLimit time.Duration)
 	mediaTime, advance := u.locateTimestamp(sample.Timestamp)
 	if sample.ReorderDepth > 0 && advance != 0 {
 		withinRun := advance.Abs() <= u.order.getReorderLimit()
-		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || mediaTime > u.order.lastDecode) {
+		// After a jump, lastDecode is an estimate that can follow the frames that are shown before the jump.
+		isInLastAdvance := mediaTime > min(u.order.lastDecode, convertToDuration(u.previousTicks))
+		if advance > 0 && withinRun || advance < 0 && !sample.Keyframe && (withinRun || isInLastAdvance) {
 			return advanceTicks, false
 		}
 	}

@@ -29,6 +29,8 @@ type packetFeeder struct {
 	packet   []byte
 	frames   [][]string // the NAL units of each delivered frame
 	losses   []cluster.GapCause
+	// presentationBounds has the earliest and the assigned presentation time of each delivered frame.
+	presentationBounds []clock.Interval
 }
 
 func newPacketFeeder(codec media.Codec, parameterSets ...[]byte) *packetFeeder {
@@ -42,6 +44,9 @@ func newPacketFeeder(codec media.Codec, parameterSets ...[]byte) *packetFeeder {
 			nalUnits = append(nalUnits, string(nalUnit))
 		}
 		f.frames, f.losses = append(f.frames, nalUnits), append(f.losses, lossBefore)
+		f.presentationBounds = append(f.presentationBounds, clock.Interval{
+			Start: frame.GetPresentationTime().Add(-f.pipeline.timing.GetTimeError()), End: frame.GetPresentationTime(),
+		})
 		return nil
 	}
 	return f
