@@ -60,6 +60,9 @@ type SessionReport struct {
 	IsSilent bool `cbor:"7,keyasint,omitempty"`
 	// IsBackpressured is true if the node has recently stopped reading the camera because it could not store its video.
 	IsBackpressured bool `cbor:"8,keyasint,omitempty"`
+	// MayBeAtSessionLimit is true if the camera itself refuses the session, and the standby or this node's substream may
+	// have the last one that it allows.
+	MayBeAtSessionLimit bool `cbor:"9,keyasint,omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.

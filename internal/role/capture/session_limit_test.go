@@ -226,6 +226,28 @@ func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
 	require.False(t, p.shouldPostponeSubstream())
 }
 
+func TestOnlyARefusalThatAnotherSessionExplainsIsReportedAsASessionLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		standby, subURL              string
+		substreamError               *error
+		hasReachedCamera, isExpected bool
+	}{
+		"standby":              {standby: "standby", hasReachedCamera: true, isExpected: true},
+		"own substream":        {subURL: "rtsp://camera/sub", hasReachedCamera: true, isExpected: true},
+		"both streams refused": {subURL: "rtsp://camera/sub", substreamError: new(io.EOF), hasReachedCamera: true},
+		"no other session":     {hasReachedCamera: true},
+		"connection refused":   {standby: "standby"},
+	} {
+		p := &pipeline{services: &services{env: nodetest.NewEnv(t, "owner", cluster.RoleCapture), encoder: &encoder{}}}
+		p.backlog = newBacklog(testCameraID, nil, &p.budget)
+		p.camera.Store(&cluster.Camera{Owner: "owner", Standby: test.standby, Spec: cluster.CameraSpec{SubURL: test.subURL}})
+		p.substreamError.Store(test.substreamError)
+		p.isRefused.Store(true)
+		p.hasReachedCamera.Store(test.hasReachedCamera)
+		require.Equal(t, test.isExpected, p.getSessionReport(p.env.Clock.Now()).MayBeAtSessionLimit, name)
+	}
+}
+
 // Both streams of a camera that has rebooted keep the error of their last attempt until their first keyframe.
 func TestSessionThatWaitsForItsKeyframeIsNotRefused(t *testing.T) {
 	t.Parallel()

@@ -32,6 +32,9 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 		IsConnected: p.getProgress().IsConnected,
 	}
 	session.IsRefused = p.isRefused.Load() && !session.IsConnected
+	camera := p.camera.Load()
+	session.MayBeAtSessionLimit = p.lacksMainSession() &&
+		(camera.Standby != "" || camera.Spec.SubURL != "" && p.getSubstreamFailure() == nil)
 	session.IsSilent = p.gaps.getState().Cause == cluster.CauseCameraStalled ||
 		session.IsConnected && !p.getProgress().HasFrames()
 	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(p.lastBackpressure.load()) < stallThreshold

@@ -50,7 +50,8 @@ type nodeHealth struct {
 	sessions    map[*camera]cluster.SessionReport
 	lateCameras []*camera // among those that it owns
 	maxWait     time.Duration
-	lateShare   float64
+	// lateShare excuses the node's peers. ownLateShare accuses the node, so it omits the cameras at their session limit.
+	lateShare, ownLateShare float64
 	// holdsVideo is true while the node is late in storing the video of a camera that it no longer owns.
 	holdsVideo bool
 	// backlogReportedAt is the arrival of the latest report that showed such video, even from a dead node.
@@ -316,7 +317,7 @@ func (s *State) computeSilenceLimit() time.Duration {
 	return min(max(time.Duration(gapMargin*float64(computeQuantile(gaps, 0.9))), minSilenceLimit), maxSilenceLimit)
 }
 
-// findLateCameras sets the lateCameras and lateShare of each node, and the late bitrates of each site.
+// findLateCameras sets the lateCameras and the late shares of each node, and the late bitrates of each site.
 func (s *State) findLateCameras() {
 	for name, site := range s.sites {
 		clear(site.lateBitrates)
@@ -326,7 +327,7 @@ func (s *State) findLateCameras() {
 		}
 	}
 	for _, n := range s.nodes {
-		var lateBitrate int64
+		var lateBitrate, ownLateBitrate int64
 		n.lateCameras = n.lateCameras[:0]
 		for c, session := range n.sessions {
 			if c.owner != n || s.now.Sub(c.releasedAt) < trialTimeout || !isReceiveLate(session) && !s.isStorageLate(session) {
@@ -340,9 +341,13 @@ func (s *State) findLateCameras() {
 			if !c.isAtFault || s.isStorageLate(session) {
 				lateBitrate += c.getBitrate()
 			}
+			if !c.isAtFault && !session.MayBeAtSessionLimit || s.isStorageLate(session) {
+				ownLateBitrate += c.getBitrate()
+			}
 		}
 		slices.SortFunc(n.lateCameras, func(a, b *camera) int { return cmp.Compare(a.id, b.id) })
-		n.lateShare = float64(lateBitrate) / float64(max(n.demand.MainBytesPerSecond, 1))
+		totalBitrate := float64(max(n.demand.MainBytesPerSecond, 1))
+		n.lateShare, n.ownLateShare = float64(lateBitrate)/totalBitrate, float64(ownLateBitrate)/totalBitrate
 	}
 }
 
@@ -376,7 +381,7 @@ func (s *State) findFailingNodes(loaded []*node) {
 			margin = 0
 		}
 		// One late camera is no evidence against a node that has timely ones.
-		n.isLate = n.lateShare > medianShare+margin && len(n.lateCameras) >= min(len(n.cameras), 2)
+		n.isLate = n.ownLateShare > medianShare+margin && len(n.lateCameras) >= min(len(n.cameras), 2)
 		n.isFailing = !n.isDead && !s.isOverloaded &&
 			(n.isLate || n.lacksDetector && slices.ContainsFunc(n.cameras, (*camera).lacksAnalysis))
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -56,6 +57,26 @@ func TestStandbyThatHasACamerasOnlySessionBecomesItsOwner(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOwnerIsNotImpairedByCamerasWhoseOnlySessionTheStandbyHas(t *testing.T) {
+	const duration = 40
+	s := newSimulation(layout{nodeCount: 3, cameraCount: 24, slotCount: 2, cores: 5, linkMbps: 1500}, 1, duration, 1, false)
+	s.runUntil(faultTime)
+	owner := s.nodes[0]
+	for _, session := range owner.sessions {
+		if session.camera.stored.Owner == owner.stored.Name {
+			session.camera.allowsOneSession = true
+			session.disconnect(s.now)
+		}
+	}
+	for s.now < duration {
+		s.runUntil(s.now + stepDuration)
+		require.False(t, s.state.GetCondition(owner.stored.Name).IsImpaired, "at %.1f s", s.now)
+	}
+	for _, c := range s.cameras {
+		s.assertTimelyVideo(t, c, faultTime)
 	}
 }
 

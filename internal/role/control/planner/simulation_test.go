@@ -471,6 +471,7 @@ func (s *simulation) buildReport(n *simulatedNode) cluster.NodeReport {
 		}
 		entry := cluster.SessionReport{
 			Camera: session.camera.stored.ID, IsConnected: session.isConnected, IsRefused: session.isRefused,
+			MayBeAtSessionLimit: session.isRefused && !n.isRejected && session.camera.stored.Standby != "",
 		}
 		if !session.isReleased {
 			entry.ReceiveDelay = toDuration(max(s.now-session.receivedUntil, 0))
