@@ -69,3 +69,9 @@ timestamps equal those of a pause in a GOP of 250. Without that rule such a paus
 **Failed attempt: keeping the frames of a complete GOP.** A GOP with the usual number of received frames was taken for a pause unless `idr_pic_id` broke. `TestPauseOfWholeGOPsCostsNoFrame` then held,
 but four tests of discards failed, among them `TestDiscardOfWholeGOPsIsAGap`: undecodable pictures were listed as video without a gap. Both inputs have the same headers and timestamps,
 so only a decoder could satisfy both tests. It was not kept. `TestPauseOfAnyLengthCostsNoFrame` has its pause at frame 140 again, in a longer clip.
+
+**An orderly stop lost the held frames.** A node with a successor already waited for the keyframe. One without closed its sessions at once. After SIGTERM, it now keeps recording while any frames are held,
+within the stop's 75 s: `TestOrderlyStopKeepsTheFramesThatAreHeldAfterAPause`. A first version ended the other cameras' sessions at once, which added the wait to their gap. The move of a camera that allows one session still ends the hold.
+
+**A disconnection during the hold, and the state `offline`,** cannot be fixed from headers and timestamps. A pause and a discard are the same input until the keyframe, and after a disconnection it never comes.
+Keeping the frames lists undecodable video after a discard, and any other state hides that discard's open gap for a GOP. The camera's message now says that its video is held.

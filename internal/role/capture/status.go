@@ -150,10 +150,11 @@ func (p *pipeline) describeOpenGap(now clock.Time) gapState {
 		p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
 		return gap
 	}
-	return gapState{
-		Gap:   cluster.Gap{Cause: cluster.CauseCameraStalled, Message: "the camera sends no new, complete frame"},
-		since: videoEnd,
+	message := "the camera sends no new, complete frame"
+	if p.getProgress().IsHoldingFrames() {
+		message = "the camera paused or discarded frames: its video is held until a keyframe shows which"
 	}
+	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: message}, since: videoEnd}
 }
 
 // getStallTimeout extends stallThreshold for a camera with a low frame rate.

@@ -64,7 +64,7 @@ func (s *supervisor) run(ctx context.Context) {
 	if !errors.Is(context.Cause(ctx), node.ErrInterrupted) {
 		deadline := time.Now().Add(shutdownTimeout)
 		s.superviseWhile(changes, func() bool {
-			return time.Now().Before(deadline) && s.control.HasSuccessor() && len(s.listPipelines()) > 0
+			return time.Now().Before(deadline) && s.shouldDelayStop()
 		})
 	}
 	for _, running := range s.listPipelines() {
@@ -74,6 +74,13 @@ func (s *supervisor) run(ctx context.Context) {
 		s.removePipeline(<-s.finished)
 	}
 	s.finishImports()
+}
+
+// shouldDelayStop is true while frames wait for a keyframe, or another node can take a remaining camera.
+func (s *supervisor) shouldDelayStop() bool {
+	pipelines := s.listPipelines()
+	return slices.ContainsFunc(pipelines, func(p *pipeline) bool { return p.getProgress().IsHoldingFrames() }) ||
+		len(pipelines) > 0 && s.control.HasSuccessor()
 }
 
 // finishImports first waits for the polls of other owners, because a reply can start an import.
