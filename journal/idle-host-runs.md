@@ -24,3 +24,9 @@ J4, the design limit, needs more than this host, since a quarter of it already d
 The late cameras are those that have just returned. One of them had no acknowledgement for 18 s and then caught up, while the median lag was 1.3 s. By the code, a camera's segments wait
 for its session setup, and setups get at most half of the encoder slots. 160 setups of 50 ms on two slots take 4 s on dedicated cores, and longer on shared ones. The second run shows
 that a saturated host is not the whole cause. Setups now [use idle slots](bug-reconnect-storm-lag.md), which was not enough for the full scenario.
+
+## Upgrade audits at `abed987`
+
+On a busy host, one run each. From `050efbe` the rolling and the crash upgrade pass, and from `62b128f` the rolling one. **Its crash upgrade fails** (seed 427007) with 5.1 and 5.7 s of lag on two cameras, and no other finding.
+Both segments were the first of a new epoch: a rebalance had begun 1.9 s before the audit killed two record nodes together, and they were acknowledged within 0.5 s of those nodes' return.
+That matches J7, in which a successor cannot seal while a write quorum is down. The run was not repeated.
