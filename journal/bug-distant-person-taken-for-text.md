@@ -23,7 +23,24 @@ none. 48 clocks and counters (three fonts, two sizes, with and without seconds) 
 **A lying person.** A flat component now counts likewise if it has no strokes inside and keeps its width. Without those two conditions, a word that scrolled into view alerted.
 32 drawn clocks, counters and blinking labels of 8 to 22 pixels raise no alert in 40 s. A solid flat icon that appears in the margin now does.
 
-**What remains.** A square shape, or one beside high-contrast detail, looks like a changed character. Zones avoid that.
+**Beside text, and with scrolling text.** A solid upright figure of at least 8 pixels' width now counts beside strokes if they lack its color, and within scrolling rows if it is apart from the words.
+The options ran on encoded stills of both clips, with 144 clocks and counters, 72 tickers, 48 icons, and 12 figures for each pose.
 
-**Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`, `TestNarrowDigitThatStaysBesideOthersIsText`, and
-`TestMarginWithoutZonesTellsPeopleFromText`, in which the person beside a clock is an expected failure.
+| option | figures found | scenes with a false detection | kept |
+| --- | --- | --- | --- |
+| beside text: any solid figure | 0 to 12 | clocks 6 to 21 | no |
+| beside text: not white, black or saturated | 0 to 6 | clocks 6 to 18 | no |
+| beside text: a color that its neighbors lack | 0 to 8 | unchanged | yes |
+| scrolling: any solid figure | 157 to 787 pictures | tickers 32 to 33 | no |
+| scrolling: also apart from strokes | 157 to 745 pictures | unchanged | yes |
+| crouching: any solid square | 0 to 12 | blinking square icons 0 to 30 of 32 | no |
+| crouching: not white, black or saturated | 0 to 6 | blinking square icons 0 to 16 of 32 | no |
+| flat icon: white, black or saturated is no person | lying, 12 to 6 | flat icons 16 to 8 | no |
+
+The six clocks that alert with or without these options have a bold font of 18 or 24 pixels, and one upright digit counts as a figure.
+A solid upright icon of its own color that appears beside text now alerts, as one apart from text did.
+
+**What remains.** A solid square or flat icon has the cells of a crouching or lying person, and a figure with the text's color those of a bold character. Zones avoid that.
+
+**Tests.** `TestDistantWalkerAtTheTopIsFoundWithoutZones`, `TestWalkerInTheMarginIsFoundAndClockIsNot`, `TestNarrowDigitThatStaysBesideOthersIsText` and `TestStillPersonOfAnotherColorBesideTextIsFound`.
+`TestMarginWithoutZonesTellsPeopleFromText`, `TestWalkerWithTheSpeedOfScrollingTextIsFound` and `TestIconOrBoldDigitInTheMarginIsNoObject` have the expected failures.

@@ -14,7 +14,7 @@ to 5 minutes. Travel wholly inside marked rows does not count. Joining nearby le
 Three flat components that move together on one baseline count as one word; people in single file are upright. On another 36 tickers of 60 s (four fonts, three
 sizes, three speeds), the alerts fell from 78 to 39. The same 25 raise none, and three monospaced ones at 100 pixels a second have 27 of the rest.
 
-**Cost.** A small person with the text's speed and direction, or a wide and flat group, wholly within such rows is missed. A flat vehicle in the margin marks its rows for a short time too.
+**Cost.** A [thin](bug-distant-person-taken-for-text.md) person with the text's speed and direction, or a wide and flat group, wholly within such rows is missed. A flat vehicle in the margin marks its rows for a short time too.
 Text without a long word still alerts. Undoing the earlier fix would miss every distant person in the margins, which is worse.
 
 **Tests.** `TestScrollingWordsAreTextAndWalkerInOtherRowsIsNot`, `TestScrollingPartsOfWordsAreTextAndPeopleInSingleFileAreNot`; the remainder is expected to fail in `TestMarginWithoutZonesTellsPeopleFromText`.

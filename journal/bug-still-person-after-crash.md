@@ -16,10 +16,21 @@ empty cameras do not. Replacing the analyzer through the copy every 12 s leaves 
 has none. It costs 3 MB and two fsyncs in 30 s for 200 cameras. Writing them at the members would serve any owner, but puts 3 MB/s on record disks at 6,000 cameras.
 
 **What remains.** Without any earlier picture, a still person is a part of the scene to background subtraction. No fix is possible at a camera's first
-start: the pictures of a still person equal those of a statue. A copy is also missing after an hour, and when all record nodes restart and the camera gets another owner.
+start: the pictures of a still person equal those of a statue. A copy is also missing after an hour, and when all record nodes restart and the former owner stays down.
 
 **Failed attempt: older copies.** To judge a retention above an hour, a copy of each clip's first picture was imported into pictures with drawn changes. After dusk or a switch to gray it found the still
-person in 0 of 4 cases, and with a new shadow in at most 1 of 2. The shadow or a new object gave a detection in 3 of 4 empty scenes. The retention stays. The first result
-applies within the hour too, and has no attempted fix (`TestCopyFindsAStillPersonAfterAChangeOfLighting`, an expected failure).
+person in 0 of 4 cases, and with a new shadow in at most 1 of 2. The shadow or a new object gave a detection in 3 of 4 empty scenes. The retention stays.
 
-**Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`; the remainder is the expected failure `TestStillPersonInTheFirstPictureAlerts`.
+**A change of lighting.** A copy counted as another view once a third of its cells differed. If its gradients still correlate with the picture's, each of its levels now
+gets the median of the picture's cells at that level, and it replaces the background behind what is then an object and has moved the edges there.
+Both clips were given 13 drawn changes each: dusk, tone curves, gray, white balance, shadows and a vignette. A still person is found in 22 of the 26 instead of none.
+With one gain instead of the medians it was 16. Without the test of the edges, 10 empty scenes had a detection; now 3 have. Two of those are hard shadows, for which an
+analyzer that runs through the change has one too. Six flipped or half-covered views have none. Someone who is in the copy and has left can give a false
+detection: 6 scenes then have one. A view that has also moved by 2 pixels fails the correlation.
+
+**Another owner.** After a restart of all nodes, a camera moves because its capture node starts late, and that node has the only copy. A lane without any copy now asks it for
+the saved one every 2 s, for up to 5 minutes. A node of `050efbe` refuses the request, which changes nothing. On real processes, with one capture node 30 s late and the light halved at
+six of eight cameras, the four still people alerted once each and the four empty cameras did not.
+
+**Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`, `TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes` and
+`TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting`. `TestStillPersonInTheFirstPictureAlerts` and `TestCopyFindsAStillPersonAfterAChangeOfLightingAndDirection` are expected failures.

@@ -48,6 +48,7 @@ func (a *Analyzer) ImportBackground(data []byte) {
 	}
 	imported, _, isSameView := a.decodePatch(patch)
 	if !isSameView {
+		a.importRelitBackground(&imported)
 		return
 	}
 	background := &a.model.background

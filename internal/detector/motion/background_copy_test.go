@@ -56,10 +56,30 @@ func TestCopyThatShowsStillPersonKeepsTheirEarlierPatch(t *testing.T) {
 	require.Len(t, detectWithCopy(standing.Render(nil), standing.Render(nil), peer.ExportPatches()...), 1)
 }
 
-func TestCopyFindsAStillPersonAfterAChangeOfLighting(t *testing.T) {
-	copied, current := mediatest.Scene{}.Render(nil), mediatest.Scene{Objects: []image.Rectangle{standingPerson}}
-	require.Len(t, detectWithCopy(copied, current.Render(nil)), 1)
-	current.Light = func(_ image.Point, luma float64) float64 { return 16 + luma/2 }
-	detections := detectWithCopy(copied, current.Render(nil))
+func TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting(t *testing.T) {
+	copied := mediatest.Scene{}.Render(nil)
+	for name, light := range map[string]func(image.Point, float64) float64{
+		"dusk":         func(_ image.Point, luma float64) float64 { return 16 + luma/2 },
+		"overexposure": func(_ image.Point, luma float64) float64 { return 1.3 * luma },
+		"tone curve":   func(_ image.Point, luma float64) float64 { return luma * luma / 255 },
+	} {
+		current := mediatest.Scene{Light: light}
+		require.Empty(t, detectWithCopy(copied, current.Render(nil)), name)
+		require.Empty(t, detectWithCopy(mediatest.Scene{Seed: 3}.Render(nil), current.Render(nil)), "%s, other view", name)
+		require.Empty(t, detectWithCopy(mediatest.Scene{Objects: []image.Rectangle{standingPerson}}.Render(nil), current.Render(nil)),
+			"%s, departed person", name)
+		current.Objects = []image.Rectangle{standingPerson}
+		detections := detectWithCopy(copied, current.Render(nil))
+		require.Len(t, detections, 1, name)
+		require.InDelta(t, standingPerson.Min.X, 640*detections[0].Box[0], 4, name)
+	}
+}
+
+func TestCopyFindsAStillPersonAfterAChangeOfLightingAndDirection(t *testing.T) {
+	current := mediatest.Scene{
+		Objects: []image.Rectangle{standingPerson}, Shift: image.Pt(4, 0),
+		Light: func(_ image.Point, luma float64) float64 { return 16 + luma/2 },
+	}
+	detections := detectWithCopy(mediatest.Scene{}.Render(nil), current.Render(nil))
 	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Len(t, detections, 1) })
 }

@@ -32,7 +32,7 @@ type trajectory struct {
 	missedCount    int
 	step           int // the last horizontal displacement, or zero if the two edges disagree
 	// isolatedCount counts the consecutive pictures at rest without characters beside it, and divergentCount those in which it
-	// has not moved with the scrolling text of its rows.
+	// has not moved with the scrolling text of its rows, or has been too solid for one of its characters.
 	isolatedCount, divergentCount int
 	isObject                      bool // it has been larger than text, outside the margins, or isolated
 	isTraveler                    bool // hasTraveled has been true
@@ -81,7 +81,8 @@ func (f *textFilter) removeText(components []component, m *backgroundModel) (obj
 	for index, found := range components {
 		isScrolling := !slices.Contains(f.scrollingCounts[found.bounds.Min.Y:found.bounds.Max.Y], 0)
 		matched := &f.trajectories[matches[index]]
-		matched.divergentCount = countConsecutive(matched.divergentCount, isScrolling && f.isDivergent(found.bounds, gridSize.X))
+		matched.divergentCount = countConsecutive(matched.divergentCount, isScrolling && (f.isDivergent(found.bounds, gridSize.X) ||
+			m.isSolidUprightFigure(found.bounds) && m.isIsolatedFigure(found.bounds, found.bounds)))
 		if matched.isObject || matched.isTraveler && (!isScrolling || matched.divergentCount >= minEvidenceCount) {
 			objects = append(objects, found)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -114,5 +115,61 @@ func TestNarrowDigitThatStaysBesideOthersIsText(t *testing.T) {
 	for index := range 20 {
 		scene := mediatest.Scene{Objects: append(drawClock(123456), image.Rect(586, 12, 586+6*min(index, 1), 28))}
 		require.Empty(t, analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed), "picture %d", index)
+	}
+}
+
+func TestStillPersonOfAnotherColorBesideTextIsFound(t *testing.T) {
+	t.Parallel()
+	var analyzer Analyzer
+	var detections []detector.Detection
+	for index := range 15 {
+		scene := mediatest.Scene{Objects: drawClock(123456), Light: func(point image.Point, luma float64) float64 {
+			if index >= 5 && point.In(image.Rect(486, 10, 494, 28)) {
+				return 235
+			}
+			return luma
+		}}
+		detections = analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed)
+	}
+	require.Len(t, detections, 1)
+	require.InDelta(t, 486, 640*detections[0].Box[0], 2)
+}
+
+// detectWalkerInTicker returns the last detections of a walker who follows the words of drawTicker at their speed.
+func detectWalkerInTicker(width int) (detections []detector.Detection) {
+	var analyzer Analyzer
+	for index := range 60 {
+		walker := image.Rect(260, 334, 260+width, 348).Add(image.Pt(640-8*index, 0))
+		detections = analyzer.Analyze(mediatest.Scene{Objects: append(drawTicker(index), walker)}.Render(nil), &cluster.CameraSpec{}, isArmed)
+	}
+	return detections
+}
+
+func TestWalkerWithTheSpeedOfScrollingTextIsFound(t *testing.T) {
+	t.Parallel()
+	requireWalker := func(t require.TestingT, detections []detector.Detection) {
+		require.Len(t, detections, 1)
+		require.InDelta(t, 428, 640*detections[0].Box[0], 2)
+	}
+	requireWalker(t, detectWalkerInTicker(8))
+	detections := detectWalkerInTicker(6)
+	knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { requireWalker(t, detections) })
+}
+
+func TestIconOrBoldDigitInTheMarginIsNoObject(t *testing.T) {
+	t.Parallel()
+	for _, shape := range []image.Rectangle{image.Rect(126, 26, 150, 38), image.Rect(130, 22, 136, 38)} {
+		var analyzer Analyzer
+		var detections []detector.Detection
+		for index := range 15 {
+			scene := mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+				if index >= 5 && point.In(shape) {
+					return 235
+				}
+				return luma
+			}}
+			detections = analyzer.Analyze(scene.Render(nil), &cluster.CameraSpec{}, isArmed)
+		}
+		knownbug.ExpectFailure(t, "distant-person-taken-for-text", func(t knownbug.T) { require.Empty(t, detections) })
 	}
 }

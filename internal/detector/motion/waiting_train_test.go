@@ -24,6 +24,8 @@ type platform struct {
 	captureTime clock.Time
 	isMirrored  bool
 	entryCount  int
+	// personEntryCount counts the entries whose feet are those of the person that observeTrain shows.
+	personEntryCount int
 	// hasCoverStripes gives stripes to a second train, which observeTrain takes as a wide person.
 	hasCoverStripes       bool
 	hasFloorColoredPerson bool
@@ -65,17 +67,32 @@ func (p *platform) observeTrain(pictureCount, x int, person image.Rectangle) {
 	for range pictureCount {
 		p.captureTime = p.captureTime.Add(detector.SlotDuration)
 		detections := p.analyzer.Analyze(picture, &spec, isArmed)
-		p.entryCount += len(p.tracker.ObserveFrame(p.captureTime, tracking.LocateObjects(&spec, detections, isArmed)))
+		for _, track := range p.tracker.ObserveFrame(p.captureTime, tracking.LocateObjects(&spec, detections, isArmed)) {
+			const tolerance = 8 // pixels
+			position := cluster.GetFootPosition(track.Detection.Box)
+			feet := mirrorPoint(image.Pt(int(position[0]*640), int(position[1]*360)), p.isMirrored)
+			p.entryCount++
+			if !person.Empty() && feet.In(image.Rect(person.Min.X, person.Max.Y, person.Max.X, person.Max.Y).Inset(-tolerance)) {
+				p.personEntryCount++
+			}
+		}
 	}
 }
 
-// countDepartureEntries lets a train leave that has waited with its front at 0, and shows a person who appears meanwhile.
-func (p *platform) countDepartureEntries() int {
-	p.entryCount = 0
+// requireOnlyPersonEntry asserts one entry since resetEntries, which is the person's.
+func (p *platform) requireOnlyPersonEntry(t require.TestingT) {
+	require.Equal(t, 1, p.entryCount)
+	require.Equal(t, 1, p.personEntryCount)
+}
+
+func (p *platform) resetEntries() { p.entryCount, p.personEntryCount = 0, 0 }
+
+// observeDeparture lets a train leave that has waited with its front at 0, and shows a person who appears meanwhile.
+func (p *platform) observeDeparture() {
+	p.resetEntries()
 	for index := range 30 {
 		p.observeTrain(1, -60*(index+1), image.Rect(300, 310, 300+24*min(index/10, 1), 355))
 	}
-	return p.entryCount
 }
 
 func TestOnlyThePersonAlertsAtTheDepartureOfAWaitingTrain(t *testing.T) {
@@ -98,12 +115,13 @@ func TestOnlyThePersonAlertsAtTheDepartureOfAWaitingTrain(t *testing.T) {
 				p.observeTrain(20, 0, image.Rectangle{})
 			}
 			require.Zero(t, p.entryCount)
-			entryCount := p.countDepartureEntries()
+			p.observeDeparture()
+			require.Positive(t, p.personEntryCount)
 			if test.waitCount < maxStillCount && !test.isMoved {
-				require.Equal(t, 1, entryCount)
+				p.requireOnlyPersonEntry(t)
 				return
 			}
-			knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+			knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 		})
 	}
 }
@@ -112,8 +130,9 @@ func TestOnlyThePersonAlertsAtTheDepartureOfATrainInTheFirstPicture(t *testing.T
 	t.Parallel()
 	p := newPlatform(false)
 	p.observeTrain(20, 0, image.Rectangle{})
-	entryCount := p.countDepartureEntries()
-	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+	p.observeDeparture()
+	require.Positive(t, p.personEntryCount)
+	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }
 
 func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
@@ -127,7 +146,7 @@ func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
 		successor.analyzer.ImportPatch(patch)
 	}
 	successor.observeTrain(20, 0, person)
-	require.Equal(t, 1, successor.entryCount)
+	successor.requireOnlyPersonEntry(t)
 }
 
 func TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert(t *testing.T) {
@@ -171,13 +190,13 @@ func TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered(t *testing.T) {
 			p.observeTrain(2, 640, image.Rectangle{})
 			p.observeTrain(maxStillCount+20, 0, image.Rectangle{})
 			p.observePassingTrain()
-			p.entryCount = 0
+			p.resetEntries()
 			p.observeTrain(10, 0, personBeforeTrain)
 			if hasCoverStripes {
-				require.Equal(t, 1, p.entryCount)
+				p.requireOnlyPersonEntry(t)
 				return
 			}
-			knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.entryCount) })
+			knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 		})
 	}
 }
@@ -193,7 +212,7 @@ func TestPersonAlertsBeforeAWaitingTrainJustAfterAMove(t *testing.T) {
 	}
 	successor.observeTrain(2, 0, image.Rectangle{})
 	successor.observeTrain(5, 0, personBeforeTrain)
-	require.Equal(t, 1, successor.entryCount)
+	successor.requireOnlyPersonEntry(t)
 }
 
 func TestPersonAlertsBeforeAWaitingTrainThatWasCovered(t *testing.T) {
@@ -206,11 +225,11 @@ func TestPersonAlertsBeforeAWaitingTrainThatWasCovered(t *testing.T) {
 			p.observeTrain(20, 0, image.Rectangle{})
 			p.observePassingTrain()
 			p.observeTrain(stopCount, 0, image.Rect(0, 205, 640, 295))
-			p.entryCount = 0
+			p.resetEntries()
 			p.observeTrain(minMatchCount+3, 0, personBeforeTrain)
-			require.Equal(t, 1, p.entryCount)
+			p.requireOnlyPersonEntry(t)
 			p.observeTrain(30, 0, personBeforeTrain)
-			require.Equal(t, 1, p.entryCount)
+			p.requireOnlyPersonEntry(t)
 		})
 	}
 }
@@ -224,10 +243,10 @@ func TestPersonAlertsBeforeATrainThatHasJustStopped(t *testing.T) {
 			p.observeTrain(restCount, 0, image.Rectangle{})
 			p.observeTrain(30, 0, personBeforeTrain)
 			if restCount == 1 {
-				knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.entryCount) })
+				knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 				return
 			}
-			require.Equal(t, 1, p.entryCount)
+			p.requireOnlyPersonEntry(t)
 		})
 	}
 }
@@ -259,14 +278,14 @@ func TestOnlyThePersonAlertsBeforeATrainThatHasCrept(t *testing.T) {
 			}
 			require.Zero(t, p.entryCount)
 			p.observeTrain(5, distance-25, personBeforeTrain)
-			require.Equal(t, 1, p.entryCount)
+			p.requireOnlyPersonEntry(t)
 		})
 	}
 }
 
 func TestPersonAlertsWhileACrowdCoversAWaitingTrain(t *testing.T) {
 	t.Parallel()
-	countEntries := func(passengerCount, width int) int {
+	observeCrowd := func(passengerCount, width int) *platform {
 		p := newPlatform(false)
 		p.observeTrain(2, 640, image.Rectangle{})
 		p.observeTrain(20, 0, image.Rectangle{})
@@ -277,14 +296,14 @@ func TestPersonAlertsWhileACrowdCoversAWaitingTrain(t *testing.T) {
 			p.passengers = append(p.passengers, image.Rect(40, 250, 40+width, 340).Add(image.Pt(100*index, 0)))
 		}
 		p.observeTrain(minMatchCount+3, 0, image.Rectangle{})
-		p.entryCount = 0
+		p.resetEntries()
 		p.observeTrain(5, 0, personBeforeTrain)
-		return p.entryCount
+		return p
 	}
-	require.Equal(t, 1, countEntries(2, 30))
-	require.Equal(t, 1, countEntries(6, 30))
-	entryCount := countEntries(6, 50)
-	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
+	observeCrowd(2, 30).requireOnlyPersonEntry(t)
+	observeCrowd(6, 30).requireOnlyPersonEntry(t)
+	p := observeCrowd(6, 50)
+	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }
 
 func TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain(t *testing.T) {
@@ -294,7 +313,7 @@ func TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain(t *testing.T) {
 	p.observeTrain(20, 0, image.Rectangle{})
 	p.hasFloorColoredPerson = true
 	p.observeTrain(5, 0, personBeforeTrain)
-	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.entryCount) })
+	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }
 
 // The result must not depend on whether the windows pass through their old positions.
@@ -311,4 +330,17 @@ func TestDepartingTrainIsNotStaticAgain(t *testing.T) {
 			require.Zero(t, p.entryCount)
 		})
 	}
+}
+
+func TestDoorOfAWaitingTrainRaisesNoAlert(t *testing.T) {
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(2, 640, image.Rectangle{})
+	p.observeTrain(20, 0, image.Rectangle{})
+	require.Zero(t, p.entryCount)
+	for index := range 15 {
+		halfWidth := 6 * min(index+1, 4)
+		p.observeTrain(1, 0, image.Rect(325-halfWidth, 210, 325+halfWidth, 300))
+	}
+	knownbug.ExpectFailure(t, "train-doors-alert", func(t knownbug.T) { require.Zero(t, p.entryCount) })
 }

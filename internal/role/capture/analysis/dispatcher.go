@@ -103,6 +103,7 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	exchangeAlertReports.Handle(config.Server, rpc.FromCapture, d.answerPoll)
 	getScene.Handle(config.Server, rpc.FromCapture, d.answerSceneRequest)
+	getSavedScene.Handle(config.Server, rpc.FromCapture, d.answerSavedSceneRequest)
 	omitted := false
 	d.runPeriodically(timeoutCheckInterval, func(elapsed time.Duration) {
 		omitted = elapsed > pauseThreshold && !omitted

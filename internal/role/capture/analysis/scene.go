@@ -133,18 +133,22 @@ func (l *Lane) inheritScenes() {
 		l.pictures.importScene(retained.scene)
 	}
 	d.group.Go(func() {
+		isMissing := false
 		if askPredecessor == nil || !askPredecessor() {
 			if askPredecessor != nil && isReopened {
 				importScene(func(context.Context) (scene, error) { return retained.scene, nil })
 			}
 			if !isRetainedCurrent && !importScene(func(ctx context.Context) (scene, error) { return d.readSceneCopy(ctx, cameraID) }) {
-				importScene(func(context.Context) (scene, error) {
+				isMissing = !importScene(func(context.Context) (scene, error) {
 					return d.savedScenes.getScene(cameraID, d.config.Clock.Now()), nil
 				})
 			}
 		}
 		d.mutex.Lock()
-		defer d.mutex.Unlock()
 		l.sceneCopy.isInherited = true
+		d.mutex.Unlock()
+		if isMissing {
+			l.inheritSavedScene(cameraID, predecessor)
+		}
 	})
 }

@@ -1,16 +1,29 @@
 package analysis
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"sync"
+	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
+
+// getSavedScene answers with the camera's copy in the node's sceneFile. Release 050efbe lacks it.
+const getSavedScene rpc.Method[string, scene] = "analysis.v1/GetSavedScene"
+
+const (
+	// savedSceneTimeout is how long a lane waits for its predecessor to start. Any object becomes background after that time at rest.
+	savedSceneTimeout       = 5 * time.Minute
+	savedSceneRetryInterval = 2 * time.Second
 )
 
 // savedScene is a scene copy with the time at which it was made.
@@ -87,5 +100,32 @@ func (f *sceneFile) save(now clock.Time) error {
 func (d *Dispatcher) saveScenes() {
 	if err := d.savedScenes.save(d.config.Clock.Now()); err != nil {
 		d.config.Logger.Warn("cannot save the cameras' backgrounds; check the disk", "error", err)
+	}
+}
+
+func (d *Dispatcher) answerSavedSceneRequest(_ context.Context, cameraID string) (scene, error) {
+	return d.savedScenes.getScene(cameraID, d.config.Clock.Now()), nil
+}
+
+// inheritSavedScene imports the copy that predecessor has saved. After a restart of all nodes no other copy exists, and a
+// camera has moved because predecessor starts later than the others.
+func (l *Lane) inheritSavedScene(cameraID, predecessor string) {
+	d := l.dispatcher
+	saved, err := backoff.Retry(d.ctx, func() (scene, error) {
+		d.mutex.Lock()
+		isClosed := l.closed
+		d.mutex.Unlock()
+		peer, found := d.control.GetNode(predecessor)
+		if isClosed || !found {
+			return scene{}, nil
+		}
+		ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
+		defer cancel()
+		return getSavedScene.Call(ctx, d.config.Client, peer.Address, cameraID)
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(savedSceneRetryInterval)), backoff.WithMaxElapsedTime(savedSceneTimeout))
+	if err == nil && saved.SpecChecksum != 0 {
+		l.pictures.mutex.Lock()
+		defer l.pictures.mutex.Unlock()
+		l.pictures.importScene(saved)
 	}
 }

@@ -131,6 +131,33 @@ func TestStillPersonAlertsAfterRestartOfAllNodes(t *testing.T) {
 	})
 }
 
+func TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	before, path := newTestCluster(t, 0), filepath.Join(t.TempDir(), "scenes")
+	before.scenePath = path
+	owner := before.openLane(before.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+	owner.analyzePictures(2, mediatest.Scene{})
+	owner.waitForCurrentCopy()
+	owner.dispatcher.saveScenes()
+
+	after, camera := newTestCluster(t, 0), owner.camera
+	after.AddNode(t, "owner", cluster.RoleCapture).Close()
+	camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Time: 1, Reason: cluster.MoveOwnerDead}
+	successor := after.openCamera(after.startDispatcher("successor"), camera)
+	successor.analyzePictures(1, occupiedScene)
+	after.waitUntil(func() bool {
+		successor.dispatcher.mutex.Lock()
+		defer successor.dispatcher.mutex.Unlock()
+		return successor.sceneCopy.isInherited
+	})
+	after.scenePath = path
+	after.startDispatcher("owner")
+	after.waitUntil(func() bool {
+		successor.analyzePictures(1, occupiedScene)
+		return after.hasAlertOfNode("successor")
+	})
+}
+
 func TestSavedSceneExpires(t *testing.T) {
 	var saved, loaded sceneFile
 	path, start := filepath.Join(t.TempDir(), "scenes"), clock.Time(1000*time.Hour)
