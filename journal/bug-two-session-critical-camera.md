@@ -22,3 +22,13 @@ while the owner lacks only the main stream. A session that waited for its first 
 
 **Tests:** `TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams`, `TestOwnerYieldsTheLastSessionToItsMainStream`, `TestStandbyLeavesTheLastSessionToTheMainStream`
 and `TestSessionThatWaitsForItsKeyframeIsNotRefused`.
+
+**Regression: working sessions were closed on a guess.** Found by the capture tester, a model, on real processes. A camera that refused only its main stream lost its substream
+for a moment, and 7 of 60 crossings raised no alert. One that refused only its substream lost its standby's main stream. Control replaced that standby as late, and the next one began the schedule again, every 3 s.
+
+A node now remembers that it has had both streams at once, which excludes a limit of one session, or of two if it was the standby of a recording owner. It then keeps its session.
+A standby that yields reports no delay until it has reconnected. If another client takes one of a camera's two sessions, the owner's substream can again keep the last one from its main stream.
+Tests: `TestOwnerKeepsTheSubstreamOfACameraThatHasServedBothStreams`, `TestStandbyKeepsTheMainStreamOfACameraThatHasServedThreeSessions` and `TestStandbyThatYieldsItsMainStreamIsNotReportedLate`.
+
+**Open (`one-stream-refused`).** A camera that has never served both streams gives the same answers under a total limit as under one per stream. Without the owner's yield,
+`TestOwnerYieldsTheLastSessionToItsMainStream` fails: such a camera is never recorded. `TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart` is expected to fail.

@@ -37,6 +37,9 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 		(camera.Standby != "" || camera.Spec.SubURL != "" && p.getSubstreamFailure() == nil)
 	session.IsSilent = p.gaps.getState().Cause == cluster.CauseCameraStalled ||
 		session.IsConnected && !p.getProgress().HasFrames()
+	if p.isMainStreamYielded(session) {
+		session.ReceiveDelay = 0 // Control would replace this standby with one that starts the schedule again.
+	}
 	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(p.lastBackpressure.load()) < stallThreshold
 	if !p.isAssigned() {
 		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))

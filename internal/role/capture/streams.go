@@ -1,10 +1,12 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
@@ -110,6 +112,8 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	p.subClient.Store(client)
+	p.hasHadBothStreams.Store(false)
+	p.hasHadThirdSession.Store(false)
 	var repeats repeatFilter
 	repeatAttempts(ctx, func() {
 		if p.shouldPostponeSubstream() {
@@ -118,9 +122,12 @@ func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
 		session, err := p.dialCamera(ctx, client)
 		if err == nil {
 			p.substreamStart.store(p.env.Clock.Now())
+			var firstArrival clock.Time
 			err = session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 				p.gate.waitIfOverdue()
 				p.substreamError.Store(nil)
+				firstArrival = cmp.Or(firstArrival, p.env.Clock.Now())
+				p.observeConcurrentSessions(firstArrival)
 				if err := p.checkSubstreamYield(); err != nil {
 					return err
 				}

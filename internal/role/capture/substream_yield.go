@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
@@ -65,12 +66,27 @@ func (p *pipeline) getSubstreamFailure() error {
 	return *err
 }
 
+// observeConcurrentSessions is called for each frame of the substream session whose first frame arrived at firstArrival.
+func (p *pipeline) observeConcurrentSessions(firstArrival clock.Time) {
+	mainStart := p.streamingSince.load()
+	if mainStart == 0 || p.hasHadThirdSession.Load() || p.hasHadBothStreams.Load() && !p.isStandby() {
+		return
+	}
+	// The margin excludes the frames of a closed session that were still in transit.
+	threshold := max(firstArrival, mainStart, p.standbySince.load()).Add(silenceThreshold)
+	if p.segmenter.getReceivedUntil() > threshold {
+		p.hasHadBothStreams.Store(true)
+		p.hasHadThirdSession.Store(p.isStandby() && !p.isResponsible() &&
+			p.getWriterProgress(p.camera.Load().Owner).acknowledgedUntil > threshold)
+	}
+}
+
 // checkSubstreamYield is called for each substream frame, and returns an error if its session must end.
 func (p *pipeline) checkSubstreamYield() error {
 	switch {
 	case p.isStandby() && p.substreamYield.isDue(time.Now()):
 		return errSubstreamYielded
-	case p.lacksMainSession() && p.isOwner() && p.ownerYield.isDue(time.Now()):
+	case p.lacksMainSession() && p.isOwner() && !p.hasHadBothStreams.Load() && p.ownerYield.isDue(time.Now()):
 		return errYieldedToMain
 	}
 	return nil
@@ -79,12 +95,21 @@ func (p *pipeline) checkSubstreamYield() error {
 // shouldYieldMainStream is called for each main-stream frame. A standby yields that session only if it has no substream
 // session to yield, and the owner's log is current.
 func (p *pipeline) shouldYieldMainStream() bool {
-	if !p.isStandby() || p.isResponsible() || !rtsp.MayBeSessionLimit(p.getSubstreamFailure()) {
+	if !p.isStandby() || p.isResponsible() || p.hasHadThirdSession.Load() || !rtsp.MayBeSessionLimit(p.getSubstreamFailure()) {
 		return false
 	}
 	owner := p.getWriterProgress(p.camera.Load().Owner)
 	return !owner.isSilent && !owner.hasStopped && !owner.isOffline &&
 		p.env.Clock.Now().Sub(owner.acknowledgedUntil) <= p.getMaxWriterLag() && p.mainStreamYield.isDue(time.Now())
+}
+
+// isMainStreamYielded reports whether a standby lacks video only because it has yielded its session, or is reconnecting.
+func (p *pipeline) isMainStreamYielded(session cluster.SessionReport) bool {
+	timeout := stallThreshold
+	if session.IsConnected || session.IsSilent { // The camera may send nothing before its next keyframe.
+		timeout = maxKeyframeWait
+	}
+	return p.isStandby() && p.streamingSince.load() == 0 && p.mainStreamYield.getRemainingTime() > -timeout
 }
 
 func (y *substreamYield) setOwnerRefused(isRefused bool) {
