@@ -4,7 +4,7 @@ description: >
 seed: 1
 duration: 60s
 cluster:
-  retention: 20s
+  retention: 30s # outlasts the freeze, whose interrupted frame arrives at its end
   machines:
     - {count: 3, roles: [control, gateway]}
     - {count: 3, roles: [capture]}
