@@ -134,6 +134,7 @@ func (a *auditor) recordCall(call *request, status int) {
 	case call.isAudited:
 	case isRefusal, isRead && succeeded && call.route.auditsView:
 		if !a.isRepeated(call, status) {
+			a.recordOtherSites(call, status)
 			a.publisher.Publish(a.buildEvent(call, status))
 		}
 	// a timeout may have taken effect
@@ -147,6 +148,7 @@ func (a *auditor) recordChange(call *request, status int) error {
 	call.isAudited = true
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(call), auditStoreTimeout)
 	defer cancel()
+	a.recordOtherSites(call, status)
 	if a.publisher.Store(ctx, a.buildEvent(call, status)) == nil && !call.hasAuditedParts {
 		return nil
 	}
@@ -163,6 +165,7 @@ func (a *auditor) storeView(call *request) error {
 	if !a.isRecent(key) {
 		ctx, cancel := context.WithTimeout(call, viewStoreTimeout)
 		defer cancel()
+		a.recordOtherSites(call, http.StatusOK)
 		if err := a.publisher.Store(ctx, a.buildEvent(call, http.StatusOK)); err != nil {
 			return err
 		}
@@ -175,7 +178,19 @@ func (a *auditor) storeView(call *request) error {
 // recordPart logs the change of one camera by a call that changes several.
 func (a *auditor) recordPart(call, cameraCall *request, status int) {
 	call.hasAuditedParts = true
+	a.recordOtherSites(cameraCall, status)
 	a.publisher.Publish(a.buildEvent(cameraCall, status))
+}
+
+// recordOtherSites logs a call for each further site whose video it touches, because an entry has one site.
+func (a *auditor) recordOtherSites(call *request, status int) {
+	for _, site := range call.touchedSites {
+		if call.camera.ID != "" && site != call.getSite() {
+			event := a.buildEvent(call, status)
+			event.Origin.Site, call.hasAuditedParts = site, true
+			a.publisher.Publish(event)
+		}
+	}
 }
 
 // allowItemEntry reports whether a download of one item gets its own entry. A client that reads every segment of

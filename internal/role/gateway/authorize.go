@@ -43,9 +43,11 @@ func (s *server) checkCameraFilter(call *request) error {
 		return newFieldProblem("query.camera", nil, fmt.Sprintf("it lists %d cameras: list at most %d, or omit it",
 			len(cameraIDs), maxFilterCameras))
 	}
+	// A feed filters each event by its own site, and a camera can have moved since the stream that it resumes began.
+	isResumed := call.httpRequest.Header.Get("Last-Event-ID") != "" || call.httpRequest.URL.Query().Get("cursor") != ""
 	for _, id := range cameraIDs {
 		if camera, exists := s.control.GetCamera(id); exists && !call.route.servesRecordings &&
-			!call.principal.HasSite(camera.Spec.Site) {
+			!call.principal.HasSite(camera.Spec.Site) && (!isResumed || !call.hasFormerSite(&camera)) {
 			return newSiteProblem(call.principal, id)
 		}
 	}

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/testutil/clitest"
+)
+
+func TestFeedResumesAfterOneOfItsCamerasHasLeftTheSite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("a", "east")
+	f.putCamera("b", "east")
+	f.putCamera("foreign", "west")
+	token := f.createToken("viewer", "east").Token
+	options := apiclient.EventOptions{Types: []string{api.EventAlert}, Cameras: []string{"a", "b"}}
+	live := startConsumer(t, f.newClient(token), options)
+	_, options.LastEventID = receiveAlert(t, live, f.storeAlert("b", f.getTime()))
+	f.putCamera("a", "west")
+	f.advanceClock(time.Second)
+	hiddenID, expectedID := f.storeAlert("a", f.getTime()), f.storeAlert("b", f.getTime())
+
+	receiveMatch(t, startConsumer(t, f.newClient(token), options), func(alert api.Alert) bool {
+		require.NotEqual(t, hiddenID, alert.ID)
+		return alert.ID == expectedID
+	})
+	for _, query := range []string{"camera=a,b", "camera=foreign&cursor=" + options.LastEventID} {
+		require.Equal(t, http.StatusForbidden, f.send(token, http.MethodGet, "/events?"+query, "").status, query)
+	}
+}
+
+func TestExportAcrossAMoveIsInTheAuditLogOfBothSites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	admittedAt, _ := f.moveCamera()
+	f.recordFrames("a", newOpaqueFrames(admittedAt, 2*time.Second, 100), 25)
+	f.advanceClock(time.Minute)
+	require.Equal(t, http.StatusOK, f.get("/cameras/a/evidence.zip").status)
+	for _, site := range []string{"east", "west"} {
+		client := f.newClient(f.createToken("admin", site).Token)
+		clitest.WaitUntil(t, site+" has one entry", func() bool {
+			return len(listPages[api.AuditEntry](t, client, "/audit", "action=export_evidence_zip")) == 1
+		})
+	}
+}
