@@ -170,6 +170,10 @@ func TestOtherSpellingsOfIDsAndSitesAreRefused(t *testing.T) {
 	}
 	_, err := f.client.PutUser(t.Context(), "mei", api.UserSpec{Role: "viewer", Sites: []string{"old town"}})
 	require.ErrorContains(t, err, `"Old Town" is in use`)
+	for site, expected := range map[string]int{"old town": http.StatusUnprocessableEntity, " Old Town": http.StatusOK, "New": http.StatusOK} {
+		body := fmt.Sprintf(`{"url":"http://127.0.0.1:1/","sites":[%q]}`, site)
+		require.Equal(t, expected, f.send(getAdminToken(), http.MethodPut, "/outputs/dispatch", body).status, site)
+	}
 	results, err := f.client.PutCameras(t.Context(), []api.CameraInput{
 		newCamera("C1", "OLD TOWN"), newCamera("C2", "OLD TOWN"),
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -18,7 +19,7 @@ func (s *server) addOutputRoutes() {
 	routes := outputRoutes{output.NewService(output.Options{
 		Environment: s.env.GetEventEnvironment(), Feed: s.feed, Events: s.events, Publisher: s.publisher,
 		EncodeData: s.encodeEventData, GetSite: s.getEventSite,
-	}, s.control)}
+	}, s.control), s.checkGrantSites}
 	s.monitor.AddWarningSource(routes.service.ListWarnings)
 	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run,
 		func(ctx context.Context) { s.resolveSilencedAlerts(ctx, routes.service) })
@@ -47,7 +48,10 @@ func (s *server) addOutputRoutes() {
 	})
 }
 
-type outputRoutes struct{ service *output.Service }
+type outputRoutes struct {
+	service    *output.Service
+	checkSites func(sites []string) error
+}
 
 // OutputPath names one output.
 type OutputPath struct {
@@ -74,6 +78,9 @@ func (r outputRoutes) listOutputs(*request, *noInput) (*jsonReply[api.Page[api.O
 }
 
 func (r outputRoutes) putOutput(call *request, input *putOutputInput) (*taggedReply[api.Output], error) {
+	if err := r.checkSites(convertSlice(input.Body.Sites, strings.TrimSpace)); err != nil {
+		return nil, err
+	}
 	result, err := r.service.PutOutput(call, input.Name, input.Body, input.checkOutputETag)
 	if fieldError, ok := errors.AsType[*api.FieldError](err); ok {
 		return nil, newFieldProblem(fieldError.Location, fieldError.Value, fieldError.Message)
