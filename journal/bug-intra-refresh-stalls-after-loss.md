@@ -10,4 +10,7 @@ Without the move, the camera would have been unrecorded for 65 to 130 s.
 
 **Cost.** The false keyframes of `h265-repeated-parameter-sets` are also possible after a loss in a session's first GOP.
 
+**What remains** (`h265-refresh-first-discard`), found by a model that fuzzed the camera. The pipeline decides whether a frame starts a cycle before the frame counter shows a discard.
+If the session's first discard ends exactly at a cycle's start, that cycle is dropped too: 25 of 140 received frames in the test, which has this as an expected failure. No fix was attempted.
+
 **Test.** `TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardInASessionThatBeganWithAnIDRPicture`.

@@ -37,7 +37,11 @@ It also took out a walker who mostly had the floor's color, of whom too little r
   only the ghost rule changed nothing. Delaying both rules to 2 s found the person after a passage of 2 s, but not after one of 5 s.
 - A person with the color of the floor behind the train is no foreground. Marking such cells between unchanged ones found 56 and 54 people in the table's cases, against 53 and 49
   in the version before it. But it lost people who had been found, in five runs with a creeping or departing train, so it was dropped.
+- A person before a train that creeps or starts slowly is a separate component only until two fifths of the train's columns have changed, which can be too short for an alert.
+  One beside a passenger can be joined with them, and gets their feet. The capture tester, a model, saw three such scenes in which only the code without `stopped.go` and `creep.go` alerted.
+  In 1,200 random drawn scenes (creep, departure or crowd, with a floor darker than the person), only that code found 4 people, only today's 254, and neither 223; false alerts fell from 3,876 to 312.
+  Of the 4, one alert also came without the person, two came among 10 or more false alerts, and one person stood beside a passenger. So nothing was undone, and no fix was attempted.
 
 **Tests.** `TestPersonAlertsBeforeAWaitingTrainThatWasCovered`, `TestDepartingTrainIsNotStaticAgain` and `TestBrakingTrainRaisesNoAlert`.
 `TestPersonAlertsBeforeATrainThatHasJustStopped`, `TestPersonAlertsWhileACrowdCoversAWaitingTrain` and `TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered` each have one expected
-failure, as does `TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain`.
+failure, as do `TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain` and `TestPersonAlertsBeforeATrainThatStartsSlowly`.

@@ -283,6 +283,20 @@ func TestOnlyThePersonAlertsBeforeATrainThatHasCrept(t *testing.T) {
 	}
 }
 
+func TestPersonAlertsBeforeATrainThatStartsSlowly(t *testing.T) {
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(2, 640, image.Rectangle{})
+	p.observeTrain(staticStillCount, -25, image.Rectangle{})
+	for index := 1; index <= 4; index++ {
+		p.observeTrain(1, -25-4*index, image.Rectangle{}) // 20 pixels/s
+	}
+	for index := 5; index < 40; index++ {
+		p.observeTrain(1, -25-4*index, personBeforeTrain)
+	}
+	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.personEntryCount) })
+}
+
 func TestPersonAlertsWhileACrowdCoversAWaitingTrain(t *testing.T) {
 	t.Parallel()
 	observeCrowd := func(passengerCount, width int) *platform {

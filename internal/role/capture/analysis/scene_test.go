@@ -2,10 +2,12 @@ package analysis
 
 import (
 	"bytes"
+	"context"
 	"image"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
@@ -156,6 +159,32 @@ func TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes(t *testing.T) {
 		successor.analyzePictures(1, occupiedScene)
 		return after.hasAlertOfNode("successor")
 	})
+}
+
+// Nodes of earlier releases have no handler for getSavedScene.
+func TestAlertDoesNotWaitForTheSavedSceneOfAPredecessor(t *testing.T) {
+	t.Parallel()
+	for _, hasBlockingHandler := range []bool{false, true} {
+		c := newTestCluster(t, 0)
+		predecessor := c.AddNode(t, "predecessor", cluster.RoleCapture)
+		var requestCount atomic.Int32
+		if hasBlockingHandler {
+			getSavedScene.Handle(predecessor.Server, rpc.FromCapture, func(ctx context.Context, _ string) (scene, error) {
+				requestCount.Add(1)
+				<-ctx.Done()
+				return scene{}, ctx.Err()
+			})
+		}
+		lane := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+		camera := lane.camera
+		camera.LastMove = cluster.Move{From: "predecessor", Time: 1, Reason: cluster.MoveOwnerDead}
+		lane.Update(camera)
+		lane.analyzePictures(2, mediatest.Scene{})
+		lane.waitForCurrentCopy()
+		c.waitUntil(func() bool { return !hasBlockingHandler || requestCount.Load() > 0 })
+		lane.analyzePictures(5, occupiedScene)
+		c.waitForEvents(cluster.EventAlert, 1)
+	}
 }
 
 func TestSavedSceneExpires(t *testing.T) {

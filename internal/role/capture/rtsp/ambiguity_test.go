@@ -298,6 +298,10 @@ func TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardInASessionThatBeganWi
 		expected[index] = cluster.CauseCameraStalled
 		require.Equal(t, expected, feedEncodedFrames(slices.Concat(frames[:index], frames[index+4:]), 1).losses, index)
 	}
+	// This discard ends at the start of a cycle, from which all frames are decodable.
+	received := slices.Concat(frames[:40], frames[2*encodedGOPLength:])
+	deliveredCount := len(feedEncodedFrames(received, 1).losses)
+	knownbug.ExpectFailure(t, "h265-refresh-first-discard", func(t knownbug.T) { require.Equal(t, len(received), deliveredCount) })
 }
 
 func TestH265ParameterSetsBeforeAnIntraBlockWithinAGOPAreNoKeyframe(t *testing.T) {
