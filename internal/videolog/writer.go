@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -137,6 +138,24 @@ func (w *Writer) Flush(ctx context.Context) error {
 func (w *Writer) GetStatus() (status WriterStatus) {
 	w.sender.runCore(func() { status = w.core.GetStatus() })
 	return status
+}
+
+// CopyBody returns a plaintext copy of the unacknowledged segment that starts at start and has checksum, or nil if the
+// window has no intact one.
+func (w *Writer) CopyBody(start clock.Time, checksum uint32) *bufferpool.Buffer {
+	var stored segment.Segment
+	var found bool
+	w.sender.runCore(func() { stored, found = w.core.RetainSegment(start) })
+	if !found {
+		return nil
+	}
+	defer stored.Body.Release()
+	copied := segment.Segment{Header: stored.Header, Body: bufferpool.Copy(stored.Body.Bytes)}
+	if copied.CRC32C != checksum || w.sender.reader.cipher.Decrypt(&copied) != nil {
+		copied.Body.Release()
+		return nil
+	}
+	return copied.Body
 }
 
 // Close stops the writer and returns its unacknowledged plaintext segments. Without any, the sender

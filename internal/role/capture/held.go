@@ -74,6 +74,8 @@ type heldSegment struct {
 	file       spoolFile
 	writes     []storedPart
 	appendedAt time.Time // to this node's writer
+	// isOutageHandled is set once spoolDuringOutage has considered it.
+	isOutageHandled bool
 	// isRedundant means that the importer found no gap for it, and waits only for the log to pass its time error.
 	isRedundant bool
 }

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/videolog"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -103,6 +106,46 @@ func (b *backlog) scheduleSpooling(held *heldSegment) {
 	}
 }
 
+// spoolDuringOutage runs on each tick. While storage is unavailable, it spools the segments that shouldSpool has left in
+// memory and those in the writer's window, so that a crash does not lose the start of the outage.
+func (p *pipeline) spoolDuringOutage(now clock.Time) {
+	if p.getRecordNodeWait(now) <= maxStorageLatency {
+		return
+	}
+	b, writer := p.backlog, p.writer.Load()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, held := range b.segments {
+		// A segment is tried once, because a full or failing spool would otherwise be retried on each tick.
+		if held.isOutageHandled || !held.isEncoded || held.isOverRate || held.isSpooling || held.file.exists() {
+			continue
+		}
+		held.isOutageHandled = true
+		if held.state == statePending || held.state == stateWriting && writer != nil {
+			b.setSpooling(held, b.spool.queue.TryPush(b.camera, func() { b.copyToSpool(held, writer) }, int64(held.Size)))
+		}
+	}
+}
+
+// copyToSpool is moveToSpool for a segment that may be in the window of writer, which may be nil.
+func (b *backlog) copyToSpool(held *heldSegment, writer *videolog.Writer) {
+	b.mutex.Lock()
+	start, checksum, isInWindow := held.Start, held.CRC32C, held.state == stateWriting && writer != nil
+	if isInWindow {
+		start = held.writes[len(held.writes)-1].Start
+	}
+	b.mutex.Unlock()
+	body := b.retainBody(held)
+	if body == nil && isInWindow {
+		body = writer.CopyBody(start, checksum)
+	}
+	if body == nil {
+		b.moveToSpool(held) // A writer that has closed meanwhile has returned the body.
+		return
+	}
+	b.writeSpoolFile(held, body)
+}
+
 // moveAllToSpool saves the segments in memory, as far as the spool has room, before the process exits.
 func (b *backlog) moveAllToSpool() {
 	b.mutex.Lock()
@@ -122,7 +165,15 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 		b.mutex.Unlock()
 		return
 	}
-	plaintext := segment.Segment{Header: shiftHeader(held.Header, -held.timeShift), Body: body.Retain()}
+	body.Retain()
+	b.mutex.Unlock()
+	b.writeSpoolFile(held, body)
+}
+
+// writeSpoolFile stores body, the plaintext of held, and releases it.
+func (b *backlog) writeSpoolFile(held *heldSegment, body *bufferpool.Buffer) {
+	b.mutex.Lock()
+	plaintext := segment.Segment{Header: shiftHeader(held.Header, -held.timeShift), Body: body}
 	b.mutex.Unlock()
 
 	plaintext.Sequence, plaintext.Watermark = encodePreviousChecksum(held.previousChecksum), uint64(held.sourceStart)

@@ -124,6 +124,7 @@ func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	for _, running := range pipelines {
 		running.segmenter.finishOverdueSegment(now)
 		running.observeReceiveDelay(now)
+		running.spoolDuringOutage(now)
 		if running.shouldReleaseSession(now) {
 			running.stop()
 		}

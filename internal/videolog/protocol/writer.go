@@ -186,6 +186,17 @@ func (w *Writer) Close(onSealed func(error)) []segment.Segment {
 	return unacknowledged
 }
 
+// RetainSegment returns the unacknowledged segment that starts at start. Its body is shared and may be encrypted. The
+// caller releases it.
+func (w *Writer) RetainSegment(start clock.Time) (_ segment.Segment, found bool) {
+	for _, e := range w.window {
+		if e.Start == start {
+			return segment.Segment{Header: e.Header, Body: e.Body.Retain()}, true
+		}
+	}
+	return segment.Segment{}, false
+}
+
 func (w *Writer) isWriting() bool { return w.state == stateActive || w.state == stateDraining }
 
 func (w *Writer) stop(err error) {

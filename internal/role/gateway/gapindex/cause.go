@@ -190,10 +190,21 @@ func deriveMarker(camera cluster.Camera, h hole) marker {
 		derived.cause = cluster.CauseStarting
 	case slices.ContainsFunc(listRemovals(camera), precedesRemoval):
 		derived.cause = cluster.CauseCameraRemoved
+	case precedesOwnEpoch(camera, h):
 	case h.after != nil && h.after.First > 1 && (h.before == nil || h.before.Epoch == h.after.Epoch):
 		derived.cause, derived.message = cluster.CauseCaptureStalled, "the capture node stored no cause for this gap"
 	}
 	return derived
+}
+
+// precedesOwnEpoch reports whether h lies within a writer's epoch and began before that epoch was opened. A restarted
+// node appends its spool first, so the gap of its restart is such a hole.
+func precedesOwnEpoch(camera cluster.Camera, h hole) bool {
+	if h.before == nil || h.after == nil || h.before.Epoch != h.after.Epoch {
+		return false
+	}
+	epoch, found := camera.GetEpoch(h.after.Epoch)
+	return found && !epoch.Import && h.Start < epoch.OpenedAt
 }
 
 // isOwnerReplacement reports whether a short hole ended because the camera left a failed node.

@@ -165,6 +165,10 @@ func TestFindGaps(t *testing.T) {
 		"a stall of the writer's session while a former owner was slow": {Facts{Log: oneEpoch, Events: []Event{
 			newNodeEvent("capture-0", 10, cluster.CauseCameraStalled), newNodeEvent("capture-1", 10, cluster.CauseCaptureStalled),
 		}}, []string{"10-50 camera_stalled"}},
+		"a restart between spooled and live video, and a later hole without an event": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{{Number: 1, Owner: "capture-0", OpenedAt: toTime(12)}}},
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(1, 11, 13, 20), newRun(1, 18, 25, 99)}},
+		}, []string{"10-13 capture_failover", "20-25 capture_stalled"}},
 		"a slow writer": {Facts{Log: oneEpoch, Events: []Event{
 			newNodeEvent("capture-0", 10, cluster.CauseCameraStalled), newNodeEvent("capture-0", 10, cluster.CauseCaptureStalled),
 		}}, []string{"10-50 capture_stalled"}},
