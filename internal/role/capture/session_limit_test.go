@@ -26,6 +26,7 @@ import (
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -36,12 +37,14 @@ type sessionLimiter struct {
 	sessionCount int
 	// firstStream, unless empty, is the only stream that gets sessions. It decides the race, and is cleared at the limit.
 	firstStream string
+	// clients has the connection of each stream's latest session.
+	clients sync.Map
 }
 
 func (l *sessionLimiter) acquireSession(stream string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.sessionCount == 2 || l.firstStream != "" && l.firstStream != stream {
+	if l.sessionCount >= 2 || l.firstStream != "" && l.firstStream != stream {
 		return false
 	}
 	if l.sessionCount++; l.sessionCount == 2 {
@@ -109,6 +112,7 @@ func (l *sessionLimiter) forwardConnection(client net.Conn, stream, cameraAddres
 		_, _ = io.WriteString(camera, line+"\r\n")
 	}
 	defer l.releaseSession()
+	l.clients.Store(stream, client)
 	_, _ = io.Copy(camera, requests.R)
 }
 
@@ -210,6 +214,24 @@ func TestOwnerYieldsTheLastSessionToItsMainStream(t *testing.T) {
 	owner := c.startRTSPPipeline("capture-0")
 	limiter.waitForRace()
 	require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 30*time.Second, tickInterval)
+}
+
+func TestOwnerYieldsToItsMainStreamAfterAnotherClientHasTakenASession(t *testing.T) {
+	t.Parallel()
+	limiter := &sessionLimiter{}
+	c := limiter.startCluster(t, cluster.PriorityNormal)
+	c.assignCamera("capture-0", "")
+	owner := c.startRTSPPipeline("capture-0")
+	waitUntil(t, "the camera has served both streams", owner.hasHadBothStreams.Load)
+	limiter.mutex.Lock()
+	limiter.sessionCount++
+	limiter.mutex.Unlock()
+	mainClient, _ := limiter.clients.Load("main")
+	require.NoError(t, mainClient.(net.Conn).Close())
+	waitUntil(t, "the main stream has ended", func() bool { return owner.streamingSince.load() == 0 })
+	knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
+		require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 8*time.Second, tickInterval)
+	})
 }
 
 func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
