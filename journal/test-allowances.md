@@ -59,3 +59,9 @@ Not done: CI's scenarios still have 24 light cameras, the audit checks no more p
 - **The end of the observation (J39).** None of seeds 3005 to 3024 failed on this host, where bursting cameras were up to 18 s behind. With `cost_scale: 3.3`, one of three had the `silent_hole`
   of video that was still queued when the observer stopped, 20 s after the run. The observer now waits up to 40 s, and the scenario keeps video as long. No limit of a promise changed, and more video is verified.
   At that cost scale, the seed that had failed (3005) and two others now pass.
+
+## The retention of `combined` and `stalled-feed`
+
+A full-size `combined` run (seed 4104, `cff0f7d`) had no violation but was invalid: 18 segments expired unread, one for each frozen camera. A freeze stops in the middle of a frame, which arrives when
+it ends, 25 s later and past the retention of 20 s. The scenario was wrong, so both files now have a retention above their freeze, and that frame is verified too. A second reader, a model,
+accepted that for the full size, where expiry now overlaps the faults for less time, but not for CI's shorter versions. Those keep 20 s.
