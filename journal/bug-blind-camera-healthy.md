@@ -24,10 +24,9 @@ concentrated in under 1% of the cells now discards them. A wider change of under
 
 **Cost.** Up to 144 kB for each camera, instead of 58. With text, a flipped `hazard-line` is still missed.
 
-**A slight blur behind text.** The sharpness of pixel edges is now also measured between the text margins. Horizontal differences alone would take a train's motion blur for a
-defocus, so the sharper axis counts. One of eight drawn trains still fell below the limit, so the cells' second differences must have fallen by a tenth too. With a line of text,
-blurs of 3 and 4 pixels are now found in both clips, and none of those trains or of the dark pictures is. Heavy noise still hides such a blur.
-`TestSlightBlurBehindTextIsRecognized` shows both. The cost is two more passes over a sixth of the pixels each second, which were not timed.
+**Failed attempt for a slight blur behind text.** `cff0f7d` also measured the sharpness of pixel edges between the text margins, and found blurs of 3 and 4 pixels in both clips. A tester, a model, then
+showed that it called healthy cameras `defocused` while a blurred train filled the center, in both clips. It is undone. `TestSlightBlurBehindTextIsRecognized` is the expected failure, and
+`TestBlurredTrainBetweenTheMarginsIsHealthy` shows the regression.
 
 **Failed attempt for a turn behind text** (`frozen-picture-unrecognized`). Each edge map was capped at its upper quartile before the correlation. With a line of text,
 four flips of the two clips then gave 0.35, -0.02, 0.41 and 0.34 instead of 0.50, 0.17, 0.80 and 0.68, so the same three stayed above the limit of 0.3. A drawn train

@@ -32,5 +32,9 @@ detection: 6 scenes then have one. A view that has also moved by 2 pixels fails 
 the saved one every 2 s, for up to 5 minutes. A node of `050efbe` refuses the request, which changes nothing. On real processes, with one capture node 30 s late and the light halved at
 six of eight cameras, the four still people alerted once each and the four empty cameras did not.
 
+That import first replaced the whole background of a running analyzer, which a tester, a model, showed to be a regression: a train that had arrived during the outage became a new
+object and hid walkers for 2 s, and a camera that had moved raised six alerts. The late import now takes only the cells behind objects that can be people, as after a change of lighting
+(`TestLateBackgroundWithoutTheTrainHidesNoWalker`). The cost: it finds no still person in front of such a train, or if the camera has moved.
+
 **Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`, `TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes` and
 `TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting`. `TestStillPersonInTheFirstPictureAlerts` and `TestCopyFindsAStillPersonAfterAChangeOfLightingAndDirection` are expected failures.

@@ -60,12 +60,22 @@ func TestSlightBlurBehindTextIsRecognized(t *testing.T) {
 		blurLuma(luma, 2, 640)
 	}
 	require.Equal(t, cluster.BlindDefocused, observeBlur(0, 1, defocus))
-	require.Equal(t, cluster.BlindDefocused, observeBlur(460, 1, defocus))
-	cause := observeBlur(460, 10, defocus)
-	knownbug.ExpectFailure(t, "frozen-picture-unrecognized", func(t knownbug.T) { require.Equal(t, cluster.BlindDefocused, cause) })
+	for _, noiseAmplitude := range []int{1, 10} {
+		cause := observeBlur(460, noiseAmplitude, defocus)
+		knownbug.ExpectFailure(t, "frozen-picture-unrecognized", func(t knownbug.T) { require.Equal(t, cluster.BlindDefocused, cause) })
+	}
 }
 
 func TestMotionBlurBetweenTheMarginsIsHealthy(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, observeBlur(460, 1, func(luma []byte) { blurLuma(luma[60*640:300*640], 8, 1) }))
+}
+
+func TestBlurredTrainBetweenTheMarginsIsHealthy(t *testing.T) {
+	t.Parallel()
+	cause := observeBlur(0, 1, func(luma []byte) {
+		blurLuma(luma[40*640:320*640], 2, 1)
+		blurLuma(luma[40*640:320*640], 2, 640)
+	})
+	require.Empty(t, cause)
 }

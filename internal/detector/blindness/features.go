@@ -8,9 +8,6 @@ import (
 	"github.com/faircam/faircam/internal/detector"
 )
 
-// sharpnessRadius is half of the longer distance that measureSharpness compares, in pixels.
-const sharpnessRadius = 4
-
 // View describes a picture independently of its brightness. On-screen text stays sharp on a blind camera, so SceneDetail
 // and SceneSharpness omit the quarter of the tiles with the most contrast.
 type View struct {
@@ -19,9 +16,6 @@ type View struct {
 	Edges          []float64 `cbor:"2,keyasint"` // the mean gradient of each tile
 	SceneDetail    float64   `cbor:"3,keyasint"`
 	SceneSharpness float64   `cbor:"4,keyasint"` // the cells' second differences relative to their first
-	// CenterSharpness is the larger Sharpness of the two axes between the text margins, since motion blurs only one. It is zero in
-	// the View of release 050efbe.
-	CenterSharpness float64 `cbor:"5,keyasint"`
 }
 
 type features struct {
@@ -32,9 +26,7 @@ type features struct {
 func measureFeatures(picture detector.Picture, cells *detector.Cells) features {
 	size := cells.Size
 	tiles := image.Pt((size.X-1)/tileSize, (size.Y-1)/tileSize)
-	measured := features{View: View{Edges: make([]float64, tiles.X*tiles.Y), Sharpness: measureSharpness(picture, 0, 1)}}
-	margin := max(picture.Size.Y/textMarginDivisor, sharpnessRadius)
-	measured.CenterSharpness = max(measureSharpness(picture, margin, 1), measureSharpness(picture, margin, picture.Size.X))
+	measured := features{View: View{Edges: make([]float64, tiles.X*tiles.Y), Sharpness: measureSharpness(picture)}}
 	curvatures := make([]float64, len(measured.Edges))
 	for y := range tiles.Y * tileSize {
 		for x := range tiles.X * tileSize {
@@ -58,17 +50,14 @@ func measureFeatures(picture detector.Picture, cells *detector.Cells) features {
 
 // measureSharpness compares the luma differences across 2 and across 8 pixels, at strong edges only, so that
 // noise does not count as detail. Their energies have the ratio 1/4 at a step and 1/16 on a ramp.
-// It omits margin rows at the top and the bottom. step is 1 for horizontal differences, and the width for vertical ones, which
-// need a margin of at least sharpnessRadius.
-func measureSharpness(picture detector.Picture, margin, step int) float64 {
+func measureSharpness(picture detector.Picture) float64 {
 	const rowStride, minEdgeContrast = 4, 16
 	var nearEnergy, farEnergy int
-	luma, width := picture.Data, picture.Size.X
-	for y := margin; y < picture.Size.Y-margin; y += rowStride {
-		for index := y*width + sharpnessRadius; index < (y+1)*width-sharpnessRadius; index++ {
-			far := int(luma[index+sharpnessRadius*step]) - int(luma[index-sharpnessRadius*step])
-			if far*far >= minEdgeContrast*minEdgeContrast {
-				near := int(luma[index+step]) - int(luma[index-step])
+	for y := 0; y < picture.Size.Y; y += rowStride {
+		row := picture.Data[y*picture.Size.X:][:picture.Size.X]
+		for x := 4; x < len(row)-4; x++ {
+			if far := int(row[x+4]) - int(row[x-4]); far*far >= minEdgeContrast*minEdgeContrast {
+				near := int(row[x+1]) - int(row[x-1])
 				nearEnergy, farEnergy = nearEnergy+near*near, farEnergy+far*far
 			}
 		}

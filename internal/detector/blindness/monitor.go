@@ -33,10 +33,6 @@ const (
 	minSharpnessShare = 0.3
 	// SceneSharpness is 1.15 to 1.5 on real footage at any brightness, and below 0.6 after a blur of 12 pixels.
 	minSceneSharpnessShare = 0.6
-	// A blur of 3 pixels takes CenterSharpness below minCenterSharpnessShare, and SceneSharpness below maxBlurredSceneShare.
-	// A train with motion blur has one of the two effects.
-	minCenterSharpnessShare = 0.2
-	maxBlurredSceneShare    = 0.9
 	// minViewCorrelation is the correlation of the edge maps of one view, with a train in it or at night.
 	minViewCorrelation = 0.3
 )
@@ -112,8 +108,7 @@ func (m *Monitor) findSymptom(current features) cluster.BlindCause {
 	case !hasDetail:
 		return cluster.BlindCovered
 	case current.Sharpness < max(minSharpness, minSharpnessShare*reference.Sharpness),
-		current.SceneDetail >= minDetail && current.SceneSharpness < minSceneSharpnessShare*reference.SceneSharpness,
-		current.isCenterBlurred(reference):
+		current.SceneDetail >= minDetail && current.SceneSharpness < minSceneSharpnessShare*reference.SceneSharpness:
 		return cluster.BlindDefocused
 	case len(reference.Edges) != len(current.Edges):
 		*reference = current.View
@@ -122,16 +117,9 @@ func (m *Monitor) findSymptom(current features) cluster.BlindCause {
 	}
 	reference.Sharpness += (current.Sharpness - reference.Sharpness) / learningPeriod
 	reference.SceneSharpness += (current.SceneSharpness - reference.SceneSharpness) / learningPeriod
-	reference.CenterSharpness += (current.CenterSharpness - reference.CenterSharpness) / learningPeriod
 	reference.SceneDetail += (current.SceneDetail - reference.SceneDetail) / learningPeriod
 	for index, edge := range current.Edges {
 		reference.Edges[index] += (edge - reference.Edges[index]) / learningPeriod
 	}
 	return ""
-}
-
-// isCenterBlurred recognizes a slight blur behind on-screen text. CenterSharpness is negative without strong edges.
-func (v *View) isCenterBlurred(reference *View) bool {
-	return v.SceneDetail >= minDetail && v.CenterSharpness > 0 && v.CenterSharpness < minCenterSharpnessShare*reference.CenterSharpness &&
-		v.SceneSharpness < maxBlurredSceneShare*reference.SceneSharpness
 }

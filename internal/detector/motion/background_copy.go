@@ -35,18 +35,10 @@ func (a *Analyzer) IsCopyOutdated() bool {
 // ImportBackground is ImportPatch for a result of ExportBackground. It uses every cell outside the areas of earlier
 // patches, since no patch of a resting object comes with it.
 func (a *Analyzer) ImportBackground(data []byte) {
-	decoded, _ := jpeg.Decode(bytes.NewReader(data))
-	planes, isColor := decoded.(*image.YCbCr)
-	if !isColor || planes.Rect != a.model.background.getBounds() {
+	imported, isSameView := a.decodeBackground(data)
+	if len(imported.cells) == 0 {
 		return
 	}
-	patch := Patch{Bounds: [4]int{0, 0, planes.Rect.Dx(), planes.Rect.Dy()}}
-	for index := range a.model.background.cells {
-		point := a.model.background.getPoint(index)
-		levels := planes.YCbCrAt(point.X, point.Y)
-		patch.Colors = append(patch.Colors, levels.Y, levels.Cb, levels.Cr)
-	}
-	imported, _, isSameView := a.decodePatch(patch)
 	if !isSameView {
 		a.importRelitBackground(&imported)
 		return
@@ -58,4 +50,29 @@ func (a *Analyzer) ImportBackground(data []byte) {
 		}
 	}
 	a.hasImportedPatch = true
+}
+
+// ImportLateBackground takes from a result of ExportBackground only the cells behind objects that can be people. An analyzer that is
+// already detecting would miss whoever passes a train while that is a new object.
+func (a *Analyzer) ImportLateBackground(data []byte) {
+	if imported, _ := a.decodeBackground(data); len(imported.cells) > 0 {
+		a.importRelitBackground(&imported)
+	}
+}
+
+// decodeBackground returns an empty grid if data is not a background of this analyzer's size.
+func (a *Analyzer) decodeBackground(data []byte) (imported grid[color], isSameView bool) {
+	decoded, _ := jpeg.Decode(bytes.NewReader(data))
+	planes, isColor := decoded.(*image.YCbCr)
+	if !isColor || planes.Rect != a.model.background.getBounds() {
+		return imported, false
+	}
+	patch := Patch{Bounds: [4]int{0, 0, planes.Rect.Dx(), planes.Rect.Dy()}}
+	for index := range a.model.background.cells {
+		point := a.model.background.getPoint(index)
+		levels := planes.YCbCrAt(point.X, point.Y)
+		patch.Colors = append(patch.Colors, levels.Y, levels.Cb, levels.Cr)
+	}
+	imported, _, isSameView = a.decodePatch(patch)
+	return imported, isSameView
 }

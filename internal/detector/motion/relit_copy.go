@@ -7,7 +7,7 @@ import (
 )
 
 // importRelitBackground takes a copy whose colors differ from the background's. If it has the same view under other lighting,
-// it replaces the cells behind objects. The fitted lighting is inexact, so the other cells keep this analyzer's colors.
+// it replaces the cells behind objects other than trains. The fitted lighting is inexact, so the other cells keep this analyzer's colors.
 func (a *Analyzer) importRelitBackground(imported *grid[color]) {
 	const maxObjectCorrelation = 0.5 // Lighting that the fit does not explain keeps the edges in place.
 	background := &a.model.background
@@ -25,11 +25,12 @@ func (a *Analyzer) importRelitBackground(imported *grid[color]) {
 	ghosts := slices.DeleteFunc(extractComponents(&original.foreground), func(found component) bool {
 		return len(found.cells) < minFragmentCellCount || !original.measureOutline(&found).isGhost()
 	})
-	for _, found := range mergeFragments(m.findObjects(minFragmentCellCount), int(maxPersonArea*float64(len(background.cells)))) {
+	maxPersonCellCount := int(maxPersonArea * float64(len(background.cells)))
+	for _, found := range mergeFragments(m.findObjects(minFragmentCellCount), maxPersonCellCount) {
 		isGhost := slices.ContainsFunc(ghosts, func(ghost component) bool {
 			return 2*getArea(ghost.bounds.Intersect(found.bounds)) > getArea(found.bounds)
 		})
-		if isGhost || computeTextureCorrelation(background, imported, found.bounds.Inset(-1)) > maxObjectCorrelation {
+		if isGhost || found.isTrainSized(maxPersonCellCount) || computeTextureCorrelation(background, imported, found.bounds.Inset(-1)) > maxObjectCorrelation {
 			continue
 		}
 		area := found.bounds.Inset(-joinDistance).Intersect(background.getBounds())
