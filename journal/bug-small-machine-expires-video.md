@@ -12,3 +12,7 @@ The operator tester, a model, found it.
 
 **Test.** `TestSmallThirdMachineExpiresNothingInAClusterWithoutARetention`.
 `TestMissingDiskExpiresNothingInAClusterWithoutARetention` expected this expiry from two large machines and a small one. It now has four machines, where its two assertions still depend on the failed disk.
+
+**A second rack** had the same effect: 2 GB in a new rack cut the limit of 20 GB to 4 GB. The limit is now the highest of the whole cluster and of each failure domain alone, so no added machine lowers it
+(`TestAddedMachineNeverLowersTheDiskSpaceLimit`, `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention`). It was not run on real processes. Still open, and not attempted: repair's third copies in the new rack count as used space
+and can expire the oldest video. `TestThirdCopiesInANewRackExpireNothing` is that expected failure.

@@ -242,6 +242,11 @@ func estimateUsage(report *cluster.RecordReport, now clock.Time) (buckets []clus
 // computePermanentLimits returns the admission limits, without holds, as if the nodes that are down or draining had
 // returned.
 func (c *controller) computePermanentLimits() placement.Limits {
+	return placement.NewTopology(c.listPermanentNodes()).ComputeLimits(c.header.Settings.Retention)
+}
+
+// listPermanentNodes returns the nodes as if those that are down or draining had returned.
+func (c *controller) listPermanentNodes() map[string]cluster.Node {
 	nodes := maps.Clone(c.nodes)
 	for name, node := range nodes {
 		node.DownSince = 0
@@ -250,7 +255,30 @@ func (c *controller) computePermanentLimits() placement.Limits {
 		}
 		nodes[name] = node
 	}
-	return placement.NewTopology(nodes).ComputeLimits(c.header.Settings.Retention)
+	return nodes
+}
+
+// computeKeptBytes returns the highest disk space limit of any subset of the machines, so an added one cannot lower it.
+// Admission's limit can fall only at the third machine, which starts the reserve, and at the second failure domain.
+func computeKeptBytes(nodes map[string]cluster.Node) float64 {
+	computeLimit := func(subset map[string]cluster.Node) float64 {
+		space := findDiskSpaceLimit(placement.NewTopology(subset).ComputeLimits(0))
+		return max(space.MachineAmount, space.MinimalAmount)
+	}
+	domains := map[string]map[string]cluster.Node{}
+	for name, node := range nodes {
+		if domain := node.GetFailureDomain(); node.Role == cluster.RoleRecord {
+			if domains[domain] == nil {
+				domains[domain] = map[string]cluster.Node{}
+			}
+			domains[domain][name] = node
+		}
+	}
+	limit := computeLimit(nodes)
+	for _, members := range domains {
+		limit = max(limit, computeLimit(members))
+	}
+	return limit
 }
 
 // computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk
@@ -264,9 +292,7 @@ func (c *controller) computeDiskSpaceLimit() float64 {
 			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
 		}
 	}
-	// The reserve starts with a third machine. A small one must not expire what the other two have kept.
-	space := findDiskSpaceLimit(c.computePermanentLimits())
-	limit := max(space.MachineAmount, space.MinimalAmount)
+	limit := computeKeptBytes(c.listPermanentNodes())
 	if hasFailedDisk {
 		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
 	}

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient.Error {
@@ -136,6 +139,46 @@ func TestMissingDiskExpiresNothingInAClusterWithoutARetention(t *testing.T) {
 	})
 }
 
+func TestMissingDiskOfOneOfThreeMachinesExpiresNothing(t *testing.T) {
+	for _, thirdDiskBytes := range []int64{10e9, 4e9} {
+		runHarness(t, 0, 3, 0, func(t *testing.T, h *harness) {
+			setDisks := func(name string, capacity cluster.Capacity, usedBytes int64) {
+				heartbeat := h.running[name]
+				heartbeat.Registration = new(*heartbeat.Registration)
+				heartbeat.Registration.Capacity = capacity
+				heartbeat.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: usedBytes}}}
+			}
+			setDisks("record-0", cluster.Capacity{DiskBytes: 10e9}, 7e9)
+			setDisks("record-1", cluster.Capacity{DiskBytes: 10e9}, 7e9)
+			setDisks("record-2", cluster.Capacity{DiskBytes: thirdDiskBytes}, 3e9)
+			h.advanceTime(2 * maxExpiryInterval)
+			setDisks("record-0", cluster.Capacity{DiskBytes: 1e9, HasFailedDisk: true}, 0)
+			h.advanceTime(2 * maxExpiryInterval)
+			require.True(t, h.nodes["record-0"].Capacity.HasFailedDisk)
+			require.Zero(t, h.header.Settings.ExpiryTime)
+		})
+	}
+}
+
+func TestThirdCopiesInANewRackExpireNothing(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		for _, heartbeat := range h.running {
+			heartbeat.Registration = new(*heartbeat.Registration)
+			heartbeat.Registration.Domain = "rack-a"
+		}
+		report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 8e9}}}
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, report)
+		added := h.startNode("added", cluster.RoleRecord)
+		added.Registration.Domain, added.Registration.Capacity.DiskBytes = "rack-b", 10e9
+		h.advanceTime(2 * maxExpiryInterval)
+		require.Zero(t, h.header.Settings.ExpiryTime)
+
+		added.Report.Record = &report // Repair has copied all video to the new rack.
+		h.advanceTime(2 * maxExpiryInterval)
+		knownbug.ExpectFailure(t, "second-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.header.Settings.ExpiryTime) })
+	})
+}
+
 func TestSmallThirdMachineExpiresNothingInAClusterWithoutARetention(t *testing.T) {
 	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
 		report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 8e9}}}
@@ -212,4 +255,45 @@ func TestCloneWithTheSameAddressLosesTheNameToTheOriginal(t *testing.T) {
 		require.Nil(t, h.monitor.recordHeartbeat(original).Err)
 		require.ErrorIs(t, h.monitor.recordHeartbeat(&clone).Err, controlclient.ErrDuplicate)
 	})
+}
+
+func TestSmallSecondRackExpiresNothingInAClusterWithoutARetention(t *testing.T) {
+	for machineCount, bytesPerMachine := range map[int]int64{2: 9e9, 4: 7e9} {
+		runHarness(t, 0, machineCount, 0, func(t *testing.T, h *harness) {
+			for _, heartbeat := range h.running {
+				heartbeat.Registration = new(*heartbeat.Registration)
+				heartbeat.Registration.Domain = "rack-a"
+			}
+			report := cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: bytesPerMachine}}}
+			h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, report)
+			h.advanceTime(maxExpiryInterval)
+			added := h.startNode("added", cluster.RoleRecord)
+			added.Registration.Domain, added.Registration.Capacity.DiskBytes = "rack-b", 2e9
+			h.advanceTime(2 * maxExpiryInterval)
+			require.Equal(t, "rack-a", h.nodes["record-0"].Domain)
+			require.Equal(t, "rack-b", h.nodes["added"].Domain)
+			require.Zero(t, h.header.Settings.ExpiryTime)
+
+			added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 2e9}}}
+			h.advanceTime(2 * maxExpiryInterval)
+			require.NotZero(t, h.header.Settings.ExpiryTime, "new video exceeds the limit")
+		})
+	}
+}
+
+func TestAddedMachineNeverLowersTheDiskSpaceLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		nodes, previous := map[string]cluster.Node{}, 0.0
+		for index := range 8 {
+			name := strconv.Itoa(index)
+			nodes[name] = cluster.Node{
+				Name: name, Machine: name, Role: cluster.RoleRecord, State: cluster.NodeActive,
+				Domain: []string{"a", "a", "a", "b", "c", ""}[random.IntN(6)], Capacity: cluster.Capacity{DiskBytes: 1e9 << random.IntN(8)},
+			}
+			limit := computeKeptBytes(nodes)
+			require.GreaterOrEqual(t, limit, previous, "%v", nodes)
+			previous = limit
+		}
+	}
 }

@@ -138,6 +138,8 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
 		Weights: weights, BytesPerSecond: rates, RateUnchangedSince: unchangedSince, UnexpiredEpochs: unexpiredEpochs,
 		Record: volume.Record{Revision: record.Revision, Data: data},
+		// A generation is numbered with the time of its start in microseconds.
+		StateRestoredAt: clock.Time(record.Settings.Generation * 1000),
 	}
 }
 
