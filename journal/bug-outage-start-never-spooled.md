@@ -19,3 +19,6 @@ run without it; the target is 128 MiB.
 **Tests.** `TestCrashInAStorageOutageKeepsTheStartOfTheOutage` fails without the fix. `TestSlowButAvailableStorageDoesNotUseTheSpool` guards the healthy case. On real
 processes, the tester's script lost 12 s before and lists only the crash's 1 s now. `TestTornSpoolFileCostsOnlyItsOwnVideo` tore the first spool file, which is now a copy
 that the writer never reads. It tears the first file that is the only copy, with the same assertions.
+
+**A regression,** found by the tester of that fix, a model: the four pending segments left memory once they had files, so a spool disk that failed in a short outage lost them. They now stay in memory until the budget
+needs it. `TestSpoolThatFailsInAShortOutageLosesNoVideo` fails without that, and both testers' scripts print OK. `TestTornSpoolFileCostsOnlyItsOwnVideo` tears the first file that is a segment's only copy.

@@ -106,7 +106,7 @@ func TestTornSpoolFileCostsOnlyItsOwnVideo(t *testing.T) {
 		owner.setPartitioned(true)
 		time.Sleep(20 * time.Second)
 		torn := owner.getPipeline(testCameraID).backlog.findSegment(0, func(held *heldSegment) bool {
-			return held.file.exists() && held.state == statePending // The writer has its own copy of those in its window.
+			return held.file.exists() && held.state == statePending && held.body == nil // The file is the only copy.
 		})
 		require.NoError(t, vfs.ReplaceFile(owner.spool.fileSystem, torn.file.path, []byte("torn")))
 		owner.setPartitioned(false)

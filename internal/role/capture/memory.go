@@ -127,7 +127,8 @@ func (p *pipeline) spoolDuringOutage(now clock.Time) {
 	}
 }
 
-// copyToSpool is moveToSpool for a segment that may be in the window of writer, which may be nil.
+// copyToSpool gives a file to a segment that may be in the window of writer, which may be nil. The segment stays in
+// memory, so a spool that fails does not lose it.
 func (b *backlog) copyToSpool(held *heldSegment, writer *videolog.Writer) {
 	b.mutex.Lock()
 	start, checksum, isInWindow := held.Start, held.CRC32C, held.state == stateWriting && writer != nil
@@ -143,7 +144,7 @@ func (b *backlog) copyToSpool(held *heldSegment, writer *videolog.Writer) {
 		b.moveToSpool(held) // A writer that has closed meanwhile has returned the body.
 		return
 	}
-	b.writeSpoolFile(held, body)
+	b.writeSpoolFile(held, body, false)
 }
 
 // moveAllToSpool saves the segments in memory, as far as the spool has room, before the process exits.
@@ -165,13 +166,27 @@ func (b *backlog) moveToSpool(held *heldSegment) {
 		b.mutex.Unlock()
 		return
 	}
+	if held.file.exists() {
+		b.setSpooling(held, false)
+		b.releaseBody(held)
+		b.mutex.Unlock()
+		return
+	}
 	body.Retain()
 	b.mutex.Unlock()
-	b.writeSpoolFile(held, body)
+	b.writeSpoolFile(held, body, true)
 }
 
-// writeSpoolFile stores body, the plaintext of held, and releases it.
-func (b *backlog) writeSpoolFile(held *heldSegment, body *bufferpool.Buffer) {
+// releaseBody requires the mutex.
+func (b *backlog) releaseBody(held *heldSegment) {
+	b.chargeMemory(held, -1)
+	held.body.Release()
+	held.body = nil
+	b.chargeMemory(held, 1)
+}
+
+// writeSpoolFile stores body, the plaintext of held, and releases it. With freesMemory, the file becomes the only copy.
+func (b *backlog) writeSpoolFile(held *heldSegment, body *bufferpool.Buffer, freesMemory bool) {
 	b.mutex.Lock()
 	plaintext := segment.Segment{Header: shiftHeader(held.Header, -held.timeShift), Body: body}
 	b.mutex.Unlock()
@@ -185,10 +200,10 @@ func (b *backlog) writeSpoolFile(held *heldSegment, body *bufferpool.Buffer) {
 	b.setSpooling(held, false)
 	isUsed := err == nil && held.state != stateSettled && !held.file.exists()
 	if isUsed {
-		b.chargeMemory(held, -1)
-		held.body.Release()
-		held.body, held.file = nil, file
-		b.chargeMemory(held, 1)
+		held.file = file
+	}
+	if isUsed && freesMemory {
+		b.releaseBody(held)
 	}
 	b.mutex.Unlock()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
@@ -46,6 +47,32 @@ func TestSlowButAvailableStorageDoesNotUseTheSpool(t *testing.T) {
 		for range 600 {
 			time.Sleep(100 * time.Millisecond)
 			require.Zero(t, owner.spool.usedBytes.Load())
+		}
+	})
+}
+
+func TestSpoolThatFailsInAShortOutageLosesNoVideo(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		owner.setPartitioned(true)
+		time.Sleep(10500 * time.Millisecond)
+		var paths []string
+		owner.getPipeline(testCameraID).backlog.findSegment(0, func(held *heldSegment) bool {
+			if held.file.exists() && held.state == statePending {
+				paths = append(paths, held.file.path)
+			}
+			return false
+		})
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, vfs.ReplaceFile(owner.spool.fileSystem, path, []byte("torn")))
+		}
+		lastIndex := c.getFrameIndex()
+		owner.setPartitioned(false)
+		time.Sleep(time.Minute)
+		summary := c.requireValidLog()
+		for index := summary.first; index <= lastIndex; index++ {
+			require.True(t, summary.isStored[index], "frame %d of %d is not stored", index, lastIndex)
 		}
 	})
 }
