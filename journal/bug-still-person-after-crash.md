@@ -38,3 +38,5 @@ object and hid walkers for 2 s, and a camera that had moved raised six alerts. T
 
 **Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`, `TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes` and
 `TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting`. `TestStillPersonInTheFirstPictureAlerts` and `TestCopyFindsAStillPersonAfterAChangeOfLightingAndDirection` are expected failures.
+
+After that fix, a part of a train that had arrived during the outage still raised one false alert, on five of six such cameras. It has no test.

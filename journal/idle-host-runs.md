@@ -30,3 +30,17 @@ that a saturated host is not the whole cause. Setups now [use idle slots](bug-re
 On a busy host, one run each. From `050efbe` the rolling and the crash upgrade pass, and from `62b128f` the rolling one. **Its crash upgrade fails** (seed 427007) with 5.1 and 5.7 s of lag on two cameras, and no other finding.
 Both segments were the first of a new epoch: a rebalance had begun 1.9 s before the audit killed two record nodes together, and they were acknowledged within 0.5 s of those nodes' return.
 That matches J7, in which a successor cannot seal while a write quorum is down. The run was not repeated.
+
+The same audits at `5acf385`, on new seeds, had the same outcome: only the crash upgrade from `62b128f` fails, with 5.5 s of lag on one camera whose rebalance began 2.1 s before two record nodes were killed.
+
+## The last runs
+
+| run | host | result |
+| --- | --- | --- |
+| `combined`, seed 4104, `cff0f7d` | Idle | No violation, but [invalid](test-allowances.md). |
+| The same with a retention of 30 s | Other tests filled the host from 55 s on | **Fails** with up to 13.3 s of lag, from 56 s on. |
+| `combined`, seed 4105, `5acf385` | One small cluster beside it | Passes. |
+| `metro-local`, 4,000 cameras, seed 4106, `5acf385` | The same | No violation, but invalid: 254 segments expired before all their checks. |
+| The same, seed 4107, `5755b6f` | Idle | Passes on 27.7 cores. `80da539` needed 21.5; the difference was not traced. |
+| `metro-local`, 6,000 cameras, seed 4108 | Idle; 30.8 cores | Invalid, with 670 violations. They were not traced. |
+| `reconnect-storm`, seed 4103, `cff0f7d` | Idle | **Fails** with 7.7 s of lag, and no second alert. 800 cameras pass (seed 4102). |
