@@ -45,10 +45,11 @@ func TestReplacedMachineCannotUseItsNamesAgain(t *testing.T) {
 		require.Equal(t, isReplaced, strings.HasPrefix(member.Address, m.subnet+".4:"), member.Name)
 	}
 	for _, role := range []string{"record", "capture"} {
-		clitest.WaitUntil(t, "the replaced "+role+" node has exited", func() bool {
-			return node.FindLockHolder(m.GetPath("m3/"+role)) == 0
+		// A node unlocks its directory before it prints its error.
+		clitest.WaitUntil(t, "the replaced "+role+" node has exited and named its replacement", func() bool {
+			return node.FindLockHolder(m.GetPath("m3/"+role)) == 0 &&
+				strings.Contains(m.ReadFile("m3/"+role+".log"), "was replaced by the one at "+m.subnet+".4:")
 		})
-		require.Contains(t, m.ReadFile("m3/"+role+".log"), "was replaced by the one at "+m.subnet+".4:")
 	}
 	m.Run(m.buildArguments(5, "join", first.JoinToken, "--roles", "detect")...)
 }
