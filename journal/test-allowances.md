@@ -63,5 +63,8 @@ Not done: CI's scenarios still have 24 light cameras, the audit checks no more p
 ## The retention of `combined` and `stalled-feed`
 
 A full-size `combined` run (seed 4104, `cff0f7d`) had no violation but was invalid: 18 segments expired unread, one for each frozen camera. A freeze stops in the middle of a frame, which arrives when
-it ends, 25 s later and past the retention of 20 s. The scenario was wrong, so both files now have a retention above their freeze, and that frame is verified too. A second reader, a model,
-accepted that for the full size, where expiry now overlaps the faults for less time, but not for CI's shorter versions. Those keep 20 s.
+it ends, 25 s later and past the retention of 20 s, so no observer can read it.
+
+A first change raised both retentions above the freeze. Expiry then overlapped the faults for less time (15 s of 25, and 3 s of 18), so it was undone. The files have 20 s again, and the checker counts a segment
+whose event arrives after its expiry as late, not as unread. For a healthy camera that is still a lag violation. CI's shorter versions freeze for less than the retention, and verify the interrupted frame.
+`TestOnlyASegmentThatWasAcknowledgedAfterItsExpiryMayStayUnread` shows the rule and its limits.

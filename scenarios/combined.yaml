@@ -4,7 +4,7 @@ description: >
 seed: 1
 duration: 60s
 cluster:
-  retention: 30s # outlasts the freeze, whose interrupted frame arrives at its end
+  retention: 20s
   machines:
     - {count: 3, roles: [control, gateway]}
     - {count: 3, roles: [capture]}

@@ -132,9 +132,6 @@ func TestSmallScenariosKeepThePromises(t *testing.T) {
 		group.Go(func() error {
 			t.Run(test.name, func(t *testing.T) {
 				s := loadSmallScenario(t, test.name, test.timeScale)
-				if test.name == "combined" || test.name == "stalled-feed" { // It outlasts the scaled freeze, and expires during faults.
-					s.Cluster.Retention = 20 * time.Second
-				}
 				requirePassingRun(t, s)
 			})
 			return nil

@@ -4,7 +4,7 @@ description: >
 seed: 1
 duration: 50s
 cluster:
-  retention: 35s # outlasts the freeze, whose interrupted frame arrives at its end
+  retention: 20s
   machines:
     - {count: 3, roles: [control, gateway]}
     - {count: 3, roles: [capture]}
