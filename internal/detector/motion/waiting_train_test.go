@@ -370,3 +370,40 @@ func TestDoorOfAWaitingTrainRaisesNoAlert(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "train-doors-alert", func(t knownbug.T) { require.Zero(t, p.entryCount) })
 }
+
+func TestPersonWithTheSizeOfADoorAlertsBeforeAWaitingTrain(t *testing.T) {
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(2, 640, image.Rectangle{})
+	p.observeTrain(20, 0, image.Rectangle{})
+	p.observeTrain(5, 0, image.Rect(310, 210, 340, 300))
+	p.requireOnlyPersonEntry(t)
+}
+
+func TestLateBackgroundRaisesNoAlertForThePartOfATrain(t *testing.T) {
+	t.Parallel()
+	predecessor, successor := newPlatform(false), newPlatform(false)
+	predecessor.observeTrain(2, 640, image.Rectangle{})
+	successor.observeTrain(20, 450, image.Rectangle{})
+	require.Zero(t, successor.entryCount)
+	successor.analyzer.ImportLateBackground(predecessor.analyzer.ExportBackground())
+	successor.observeTrain(20, 450, image.Rectangle{})
+	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Zero(t, successor.entryCount) })
+}
+
+func TestPersonAlertsBesideAPassengerInFrontOfAWaitingTrain(t *testing.T) {
+	t.Parallel()
+	observePassenger := func(distance int) *platform {
+		p := newPlatform(false)
+		p.zone = cluster.Zone{{0, 0.5}, {1, 0.5}, {1, 0.82}, {0, 0.82}} // The passenger's feet are below it.
+		p.observeTrain(2, 640, image.Rectangle{})
+		p.observeTrain(20, 0, image.Rectangle{})
+		p.passengers = []image.Rectangle{image.Rect(0, 250, 26, 345).Add(image.Pt(personBeforeTrain.Max.X+distance, 0))}
+		p.observeTrain(5, 0, image.Rectangle{})
+		p.observeTrain(30, 0, personBeforeTrain)
+		return p
+	}
+	observePassenger(21).requireOnlyPersonEntry(t)
+	p := observePassenger(6)
+	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+}
