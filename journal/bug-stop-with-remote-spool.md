@@ -1,11 +1,17 @@
-# An orderly stop with a full spool and a blocked takeover loses the last segment
+# An orderly stop lost video of the remote spool
 
-**Found by** the history tester, a model, as a lead: the segments in memory were lost.
+**Found by** the history tester, a model, as a lead: with a full spool and a blocked takeover, a stop lost the segments in memory.
 
-**Cause.** The remote spool takes a segment only while the camera's writer waits for a seal. A stop cancels the takeover first, so the final `moveAllToSpool` gets
-"the spool is full". The last segment is saved only if a spool worker reaches it before that.
+**Cause.** The remote spool takes a segment only while the camera's writer waits for a seal. A stop cancelled the takeover first, so the final `moveAllToSpool` got
+"the spool is full". The last segment was saved only if a spool worker reached it before that.
 
-**Partly fixed.** [Spooling during an outage](bug-outage-start-never-spooled.md) moves the four segments that stayed in memory while the takeover still runs. The segment that
-the stop itself ends is still lost. Keeping the takeover open until that is spooled would fix it, and has not been tried.
+**Fix.** [Spooling during an outage](bug-outage-start-never-spooled.md) first reduced the loss to the last segment, or the takeover's first 4 s. A blocked takeover now stays
+open after a stop until the session has ended and its segments are spooled, for at most the 3 s of the final flush. Any other takeover ends at once, as before.
+Letting the remote spool outlive the takeover was rejected: a stop in an outage of all record nodes would wait 5 s for each segment.
 
-**Test.** `TestOrderlyStopWithAFullSpoolAndABlockedTakeover` requires every earlier frame, and expects the failure `stop-with-remote-spool` for the last second.
+**A second loss**, found by a model that read the same code. A restarted node reads each recovered segment once, and waits while a remote one's holders are unreachable. A stop
+ended that wait with an error, which counted as an unreadable file. Every handle in the spool was then deleted, although the record nodes still had the video. That error
+now ends the reading, and the files stay.
+
+**Tests.** `TestOrderlyStopWithAFullSpoolAndABlockedTakeover` and `TestOrderlyStopKeepsRecoveredSpoolFilesWhoseRecordNodesAreUnreachable` failed without their fixes.
+`TestStopDuringABlockedTakeoverEndsWhileTheRemoteSpoolIsUnreachable` bounds the delay.

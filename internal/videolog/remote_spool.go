@@ -50,6 +50,13 @@ func (s *Sender) StoreRemotely(ctx context.Context, plaintext segment.Segment) (
 	return RemoteHandle{Epoch: epoch.Number, Sequence: sequence, Nodes: holders}, err
 }
 
+// IsBlocked reports whether the camera's writer waits for a seal although other record nodes work. StoreRemotely
+// requires that.
+func (s *Sender) IsBlocked(camera string) (isBlocked bool) {
+	s.runCore(func() { _, isBlocked = s.core.FindBlockedEpoch(camera) })
+	return isBlocked
+}
+
 // LoadRemotely returns the plaintext that StoreRemotely took. After ErrUnavailable a later call may succeed.
 func (s *Sender) LoadRemotely(ctx context.Context, camera string, handle RemoteHandle) (segment.Segment, error) {
 	id := segment.Header{Camera: camera, Epoch: handle.Epoch, Sequence: handle.Sequence, End: clock.MaxTime}

@@ -41,7 +41,7 @@ type backlog struct {
 
 	// The segments with a serial up to recoveredCount are from an earlier process.
 	recoveredCount    uint64
-	describeRecovered func()
+	describeRecovered func() (isComplete bool)
 
 	mutex       sync.Mutex
 	segments    []*heldSegment

@@ -131,8 +131,8 @@ type heldRun struct {
 
 // getRun returns the run that contains first. Its writable part is the longest one around first.
 func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
-	if first.isRecovered(b) {
-		b.describeRecovered()
+	if first.isRecovered(b) && !b.describeRecovered() {
+		return heldRun{}, false
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

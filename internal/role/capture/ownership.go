@@ -54,13 +54,31 @@ func (p *pipeline) runWriter(ctx, writeContext context.Context, inputEnded <-cha
 	predecessor, _ := p.control.GetNode(name) // The seal can remove it from the view.
 	ownerlessStart := p.findOwnerlessStart()
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
-	writer, err := p.sender.TakeOver(ctx, p.id, videolog.TakeoverOptions{
-		OnAcknowledge: p.handleAcknowledgement, IsInputOffline: p.isInputOffline,
-	})
-	if err == nil {
+	if writer, err := p.takeOverLog(ctx, writeContext, inputEnded); err == nil {
 		p.publishOwnerlessGap(ownerlessStart, writer.PreviousEnd())
 		p.writeLog(writeContext, writer, predecessor, cause, inputEnded)
 	}
+}
+
+// takeOverLog gives up when ctx ends. A takeover that is blocked then stays open until the last segments are spooled or
+// writeContext ends, because the remote spool accepts segments only during one.
+func (p *pipeline) takeOverLog(ctx, writeContext context.Context, inputEnded <-chan struct{}) (*videolog.Writer, error) {
+	takeoverContext, cancel := context.WithCancel(writeContext)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		defer cancel()
+		if !p.sender.IsBlocked(p.id) {
+			return
+		}
+		select {
+		case <-inputEnded:
+			p.backlog.moveAllToSpool()
+		case <-takeoverContext.Done():
+		}
+	})()
+	return p.sender.TakeOver(takeoverContext, p.id, videolog.TakeoverOptions{
+		OnAcknowledge: p.handleAcknowledgement, IsInputOffline: p.isInputOffline,
+	})
 }
 
 // waitForHandover returns when this node should fence its predecessor, with the cause of any gap between their video.

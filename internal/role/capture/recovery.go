@@ -2,6 +2,7 @@ package capture
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 
@@ -31,7 +32,7 @@ func recoverBacklogs(spool *spool, budget *memoryBudget) (map[string]*backlog, e
 				b.push(held)
 			}
 		}
-		b.recoveredCount, b.describeRecovered = b.lastSerial, sync.OnceFunc(b.readRecoveredFrames)
+		b.recoveredCount, b.describeRecovered = b.lastSerial, sync.OnceValue(b.readRecoveredFrames)
 		backlogs[camera] = b
 	}
 	return backlogs, nil
@@ -65,8 +66,9 @@ func appendRecovered(runs [][]*heldSegment, file spoolFile) [][]*heldSegment {
 	return append(runs, []*heldSegment{previous, held})
 }
 
-// readRecoveredFrames describes the recovered segments, which are in the log unchanged if they are in it at all.
-func (b *backlog) readRecoveredFrames() {
+// readRecoveredFrames describes the recovered segments, which are in the log unchanged if they are in it at all. It
+// returns false if the process began to stop before it could read them, which leaves all of them to the next one.
+func (b *backlog) readRecoveredFrames() (isComplete bool) {
 	isUndescribed := func(held *heldSegment) bool { return held.isRecovered(b) && held.frames == nil }
 	for held := b.findSegment(0, isUndescribed); held != nil; held = b.findSegment(held.serial, isUndescribed) {
 		var frames []join.Frame
@@ -74,6 +76,9 @@ func (b *backlog) readRecoveredFrames() {
 		if err == nil {
 			frames, err = describeFrames(segment.Segment{Header: held.Header, Body: body}, join.DescribeFrame)
 			body.Release()
+		}
+		if errors.Is(err, errProcessStopping) {
+			return false
 		}
 		if err != nil {
 			b.discardSegment(held, err)
@@ -84,4 +89,5 @@ func (b *backlog) readRecoveredFrames() {
 		held.writes = []storedPart{{Interval: held.Interval(), checksum: held.CRC32C, to: len(frames)}}
 		b.mutex.Unlock()
 	}
+	return true
 }

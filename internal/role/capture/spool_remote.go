@@ -13,6 +13,9 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
+// errProcessStopping ends the wait for a remote segment. Its spool file must stay for the next process.
+var errProcessStopping = fmt.Errorf("the process is stopping: %w", errNotHeld)
+
 // remoteSpool takes what exceeds the spool's quota while a camera's writer cannot seal its predecessor's epoch,
 // although other record nodes work. The local file then has an unencrypted header and a videolog.RemoteHandle
 // instead of a body, and does not count toward the quota.
@@ -64,7 +67,7 @@ func (s *spool) readRemoteSegment(stored spoolFile) (segment.Segment, error) {
 		}
 		s.reportError(err)
 		if !concurrency.Sleep(s.remote.ctx, redialInterval) {
-			return segment.Segment{}, errNotHeld // The file stays for the next process.
+			return segment.Segment{}, errProcessStopping
 		}
 	}
 }
