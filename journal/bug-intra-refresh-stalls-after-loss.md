@@ -10,7 +10,9 @@ Without the move, the camera would have been unrecorded for 65 to 130 s.
 
 **Cost.** The false keyframes of `h265-repeated-parameter-sets` are also possible after a loss in a session's first GOP.
 
-**What remains** (`h265-refresh-first-discard`), found by a model that fuzzed the camera. The pipeline decides whether a frame starts a cycle before the frame counter shows a discard.
-If the session's first discard ends exactly at a cycle's start, that cycle is dropped too: 25 of 140 received frames in the test, which has this as an expected failure. No fix was attempted.
+**A discard that ends at a cycle's start**, found by a model that fuzzed the camera. A session's first such loss cost that cycle too: 25 of 140 received frames in the test.
+It had two causes. The pipeline decided whether a frame starts a cycle before the frame's counter showed the discard, and it never held a frame that followed a loss. It now
+inspects that frame again with the loss known, and holds it until the next cycle confirms it. Those frames were discarded before, so the wait delays nothing.
 
-**Test.** `TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardInASessionThatBeganWithAnIDRPicture`.
+**Tests.** `TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardInASessionThatBeganWithAnIDRPicture` failed without either fix.
+`TestH265ParameterSetsThatFollowADiscardWithinAGOPAreNoKeyframe` checks that other streams still resume at their keyframe.

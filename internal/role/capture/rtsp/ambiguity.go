@@ -13,7 +13,7 @@ type ambiguity uint8
 
 const (
 	unambiguous ambiguity = iota
-	// mayStartCycle is the first frame of a session that may begin a cycle of intra refresh.
+	// mayStartCycle is the first frame of a session, or since its first loss, that may begin a cycle of intra refresh.
 	mayStartCycle
 	// mayFollowDiscard is an inter frame after a jump in time that its slice header cannot explain.
 	mayFollowDiscard
@@ -42,10 +42,12 @@ func getVerdict(isConfirmed bool) verdict {
 // findAmbiguity takes the latest frame.
 func (p *pipeline) findAmbiguity(latest *pendingFrame) ambiguity {
 	switch {
-	case !p.isRecording || latest.brokenBy != "":
+	case !p.isRecording:
 		return unambiguous
 	case p.parameters.refresh.isCandidate:
 		return mayStartCycle
+	case latest.brokenBy != "":
+		return unambiguous
 	case p.parameters.discards.suspicion.isNew:
 		return mayFollowDiscard
 	case latest.position.MayLowerRate:

@@ -298,10 +298,30 @@ func TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardInASessionThatBeganWi
 		expected[index] = cluster.CauseCameraStalled
 		require.Equal(t, expected, feedEncodedFrames(slices.Concat(frames[:index], frames[index+4:]), 1).losses, index)
 	}
-	// This discard ends at the start of a cycle, from which all frames are decodable.
-	received := slices.Concat(frames[:40], frames[2*encodedGOPLength:])
-	deliveredCount := len(feedEncodedFrames(received, 1).losses)
-	knownbug.ExpectFailure(t, "h265-refresh-first-discard", func(t knownbug.T) { require.Equal(t, len(received), deliveredCount) })
+	// These discards end at the start of a cycle, from which all frames are decodable.
+	for _, index := range []int{10, 24, 40, 49, 74} {
+		received := slices.Concat(frames[:index], frames[(index/encodedGOPLength+1)*encodedGOPLength:])
+		expected := make([]cluster.GapCause, len(received))
+		expected[index] = cluster.CauseCameraStalled
+		require.Equal(t, expected, feedEncodedFrames(received, 1).losses, index)
+	}
+}
+
+func TestH265ParameterSetsThatFollowADiscardWithinAGOPAreNoKeyframe(t *testing.T) {
+	const index = 4
+	for name, frames := range map[string][]media.Frame{
+		"ordinary": encodeFrames(t, mediatest.H265+":keyint=50:min-keyint=50"), "flashing": encodeFlashingCorner(t, 1),
+	} {
+		for _, period := range []int{1, 5} {
+			repeated := repeatParameterSets(frames, period)
+			for end := 10; end <= 50; end += 5 {
+				expected := make([]cluster.GapCause, index+len(frames)-50)
+				expected[index] = cluster.CauseCameraStalled
+				require.Equal(t, expected, feedEncodedFrames(slices.Concat(repeated[:index], repeated[end:]), 1).losses,
+					"%s: every %d frames, until %d", name, period, end)
+			}
+		}
+	}
 }
 
 func TestH265ParameterSetsBeforeAnIntraBlockWithinAGOPAreNoKeyframe(t *testing.T) {

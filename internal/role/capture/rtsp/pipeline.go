@@ -75,6 +75,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	if unit.packetsSkipped {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 	}
+	previousRefresh := p.parameters.refresh
 	data, firstSlice, keyframe := p.parameters.inspectFrame(unit, p.brokenBy != "")
 	mayBeKeyframe := p.parameters.refresh.isCandidate
 	sample := mediaclock.Sample{
@@ -89,7 +90,9 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	}
 	if sample.Keyframe = keyframe; p.parameters.discards.observeFrame(firstSlice, sample, position.IsAfterStep()) {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
-		p.parameters.refresh.observeLoss(unit.arrival)
+		// Whether the frame starts a refresh cycle depends on the loss, which only its own header has shown.
+		p.parameters.refresh = previousRefresh
+		data, _, keyframe = p.parameters.inspectFrame(unit, true)
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
 		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
