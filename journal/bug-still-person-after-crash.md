@@ -36,6 +36,10 @@ That import first replaced the whole background of a running analyzer, which a t
 object and hid walkers for 2 s, and a camera that had moved raised six alerts. The late import now takes only the cells behind objects that can be people, as after a change of lighting
 (`TestLateBackgroundWithoutTheTrainHidesNoWalker`). The cost: it finds no still person in front of such a train, or if the camera has moved.
 
+**Failed attempt: waiting an hour for the former owner.** With the copy's retention as the timeout, a still person alerted when the node returned after 6 minutes. But someone who had entered
+after the restart, alerted and become background then alerted a second time (`TestReturnOfTheFormerOwnerRepeatsNoAlertOfAnAbsorbedPerson`). The 5 minutes stay, and
+`TestStillPersonAlertsWhenTheFormerOwnerReturns` expects the failure beyond them.
+
 **Tests.** `TestStillPersonAlertsAfterRestartOfAllNodes`, `TestSuccessorOfCrashedOwnerInheritsItsScene`, `TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes` and
 `TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting`. `TestStillPersonInTheFirstPictureAlerts` and `TestCopyFindsAStillPersonAfterAChangeOfLightingAndDirection` are expected failures.
 
