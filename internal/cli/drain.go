@@ -99,11 +99,16 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, selectCh
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(found, func(node api.Node) bool {
-		return !isOmitted(node) && node.State == nodeRemoved && node.Role == string(cluster.RoleCapture) && !node.Alive
-	}) {
-		outcome = "removed. Its capture node is down, and its spool may have the only copy of some video: if the machine " +
-			"still works, start it, undrain it and repeat this command before you erase it"
+	isRemovedWhileDown := func(role cluster.Role) bool {
+		return slices.ContainsFunc(found, func(node api.Node) bool {
+			return !isOmitted(node) && node.State == nodeRemoved && node.Role == string(role) && !node.Alive
+		})
+	}
+	const advice = ": if the machine still works, start it, undrain it and repeat this command before you erase it"
+	if isRemovedWhileDown(cluster.RoleCapture) {
+		outcome = "removed. Its capture node is down, and its spool may have the only copy of some video" + advice
+	} else if isRemovedWhileDown(cluster.RoleGateway) {
+		outcome = "removed. Its gateway is down, and may have the only copy of its last audit entries" + advice
 	}
 	return s.printResult(found, "%s is %s.", t.Target, outcome)
 }
@@ -167,15 +172,17 @@ func describeTransition(node api.Node, status api.Status) string {
 			"drain, and capture nodes spool until it returns"
 	}
 	switch progress := node.Decommission; {
-	case progress == nil || node.Role != string(cluster.RoleRecord) && node.Role != string(cluster.RoleCapture):
+	case progress == nil || node.Role == string(cluster.RoleControl) || node.Role == string(cluster.RoleDetect):
 	case !node.Alive && !progress.DeclaredDead:
 		text += "; it has gone down: start it, or repeat this command to give up its disks"
 	case progress.RemainingBytes > 0:
 		text += fmt.Sprintf(", %s to copy", formatBytes(progress.RemainingBytes))
+	case len(progress.WaitingFor) > 0 && node.Role == string(cluster.RoleGateway):
+		text += "; it has yet to confirm that the record nodes have stored its events"
 	case len(progress.WaitingFor) > 0:
 		text += ", not confirmed by " + strings.Join(progress.WaitingFor, ", ")
 		if index := slices.IndexFunc(status.Problems, func(problem api.Health) bool {
-			return problem.Kind == "node_outdated"
+			return problem.Kind == "node_outdated" || problem.Kind == "event_group_unavailable"
 		}); index >= 0 {
 			text += "; " + status.Problems[index].Message
 		}

@@ -115,7 +115,7 @@ type NodeReport struct {
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
 	Stopping bool `cbor:"Stopping"`
 	// Evacuated is true once a decommissioning record node's events have two copies elsewhere, or a decommissioning
-	// capture node has stored all its video.
+	// capture node or gateway has stored all its video and events.
 	Evacuated bool `cbor:"Evacuated,omitempty"`
 	// UnstoredBytes is a decommissioning capture node's video, in memory and spooled, that the logs may lack.
 	UnstoredBytes int64           `cbor:"UnstoredBytes,omitempty"`
@@ -123,4 +123,11 @@ type NodeReport struct {
 	Analysis      *AnalysisReport `cbor:"Analysis"` // capture nodes
 	Record        *RecordReport   `cbor:"Record"`
 	Detect        *DetectReport   `cbor:"Detect"`
+	Gateway       *GatewayReport  `cbor:"Gateway,omitempty"` // nil on a gateway of an earlier release
+}
+
+// GatewayReport is a gateway's section of NodeReport.
+type GatewayReport struct {
+	// HasUnstoredEvents means that the gateway may have the only copy of an event, such as an audit entry.
+	HasUnstoredEvents bool `cbor:"HasUnstoredEvents,omitempty"`
 }

@@ -122,6 +122,17 @@ func readOutboxFile(path string) (events []outboxEvent, err error) {
 // Sync returns nil once every event published so far is stored or in the outbox.
 func (p *Publisher) Sync() error { return p.saveEvents(clock.MaxTime) }
 
+// HasUnstoredEvents reports whether erasing this node could lose an event or a snapshot. It never blocks.
+func (p *Publisher) HasUnstoredEvents() bool {
+	if !p.outbox.mutex.TryLock() { // Its holder may be waiting for the disk.
+		return true
+	}
+	defer p.outbox.mutex.Unlock()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.pending)+len(p.overflow)+len(p.outbox.unloaded) > 0 || p.pendingSnapshotSize.Load() > 0
+}
+
 // saveEvents writes the overflow, and the unstored events up to lastPosition.
 func (p *Publisher) saveEvents(lastPosition clock.Time) error {
 	o := &p.outbox

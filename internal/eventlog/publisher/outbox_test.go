@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
@@ -70,4 +71,18 @@ func TestPositionsIncreaseAcrossARestartWithAnEarlierClock(t *testing.T) {
 	defer crashed.Close()
 	restarted, _ := startAfterCrash(t, c, "position")
 	require.Greater(t, restarted.GetPosition(), crashed.GetPosition())
+}
+
+func TestPublisherHasUnstoredEventsUntilThoseOfItsOutboxAreStored(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 0)
+	crashed := c.StartPublisher("capture-0")
+	require.False(t, crashed.HasUnstoredEvents())
+	crashed.Publish(eventlogtest.MakeAlert("unstored", 1))
+	require.True(t, crashed.HasUnstoredEvents())
+	restarted, _ := startAfterCrash(t, c, "*[0-9]")
+	require.True(t, restarted.HasUnstoredEvents())
+	c.StartStore("record-0", store.Options{})
+	c.StartStore("record-1", store.Options{})
+	c.WaitUntil(func() bool { return !restarted.HasUnstoredEvents() })
 }

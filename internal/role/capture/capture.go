@@ -73,6 +73,7 @@ type controlClient interface {
 type eventPublisher interface {
 	HasSubscriber(eventType cluster.EventType) bool
 	Publish(event cluster.Event)
+	HasUnstoredEvents() bool
 }
 
 // services are the components that all pipelines of a node share.

@@ -138,6 +138,8 @@ func (c *testCluster) setLatencies(next latencies) {
 
 func (c *testCluster) HasSubscriber(cluster.EventType) bool { return true }
 
+func (c *testCluster) HasUnstoredEvents() bool { return false }
+
 func (c *testCluster) Publish(event cluster.Event) {
 	if event.Type == cluster.EventSegment {
 		c.segmentEvents.Store(event.ID, event.Segment.Header)

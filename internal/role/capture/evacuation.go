@@ -22,4 +22,5 @@ func (s *supervisor) addEvacuationProgress(report *cluster.NodeReport) {
 		})
 		report.Evacuated = report.Evacuated && report.UnstoredBytes == 0 && (isSecondSession || !b.isReceiving.Load())
 	}
+	report.Evacuated = report.Evacuated && !s.publisher.HasUnstoredEvents()
 }

@@ -48,6 +48,8 @@ func (c *controller) completeDecommissions() {
 func (c *controller) getDecommissionProgress(node cluster.Node) (progress controlclient.DecommissionProgress) {
 	if node.Role == cluster.RoleCapture && !node.IsDeclaredDead() {
 		return c.getSpoolProgress(node)
+	} else if node.Role == cluster.RoleGateway && c.awaitsGatewayEvents(node) {
+		return controlclient.DecommissionProgress{WaitingFor: []string{node.Name}}
 	} else if node.Role != cluster.RoleRecord {
 		return progress
 	}
@@ -93,6 +95,17 @@ func (c *controller) getSpoolProgress(node cluster.Node) (progress controlclient
 		progress.WaitingFor = []string{node.Name}
 	}
 	return progress
+}
+
+// awaitsGatewayEvents reports whether a decommissioning gateway may have the only copy of an event. A running one must
+// deny that after it has learned of its decommission, unless its release cannot. For one that is down, the last report counts.
+func (c *controller) awaitsGatewayEvents(node cluster.Node) bool {
+	health := c.monitor.getHealth(node.Name)
+	report := health.report.Gateway
+	if node.DownSince != 0 {
+		return !node.IsDeclaredDead() && report != nil && report.HasUnstoredEvents
+	}
+	return health.registration == nil || report != nil && !health.report.Evacuated
 }
 
 // listPartners returns the other members of the nodesets that include a record node.

@@ -100,3 +100,46 @@ func TestRecordNodesAreRemovedOnlyOnceTheirEventsAreCopied(t *testing.T) {
 		requireState(cluster.NodeRemoved, "old-0", "old-1")
 	})
 }
+
+func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
+	requireWaiting := func(h *harness) {
+		h.advanceTime(time.Minute)
+		require.Equal(h.t, cluster.NodeDecommissioning, h.nodes["gateway-0"].State)
+	}
+	for name, finish := range map[string]func(*harness, *cluster.NodeReport){
+		"stored": func(h *harness, report *cluster.NodeReport) {
+			report.Gateway.HasUnstoredEvents = false
+			requireWaiting(h) // The gateway has not learned of its decommission.
+			report.Evacuated = true
+		},
+		"given up": func(h *harness, _ *cluster.NodeReport) {
+			delete(h.running, "gateway-0")
+			requireWaiting(h)
+			h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
+		},
+		"stopped without unstored events": func(h *harness, report *cluster.NodeReport) {
+			report.Gateway.HasUnstoredEvents = false
+			h.advanceTime(time.Second)
+			delete(h.running, "gateway-0")
+		},
+		"earlier release": func(h *harness, report *cluster.NodeReport) {
+			heartbeat := h.running["gateway-0"]
+			delete(h.running, "gateway-0")
+			h.electLeader(h.clone())
+			h.advanceTime(3 * time.Second)
+			require.Equal(h.t, cluster.NodeDecommissioning, h.nodes["gateway-0"].State, "the new leader has no report")
+			h.running["gateway-0"], report.Gateway = heartbeat, nil
+		},
+	} {
+		runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+			report := &h.startNode("gateway-0", cluster.RoleGateway).Report
+			report.Gateway = &cluster.GatewayReport{HasUnstoredEvents: true}
+			h.advanceTime(time.Second)
+			h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
+			requireWaiting(h)
+			finish(h, report)
+			h.advanceTime(10 * time.Second)
+			require.Equal(t, cluster.NodeRemoved, h.nodes["gateway-0"].State, name)
+		})
+	}
+}

@@ -51,12 +51,12 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 		return controlclient.ErrNotFound.WithMessage("node %q does not exist", request.Node)
 	}
 	var err *controlclient.Error
-	isDownWithVideo := (node.Role == cluster.RoleRecord || node.Role == cluster.RoleCapture) && node.DownSince != 0
+	isDownWithData := node.Role != cluster.RoleControl && node.Role != cluster.RoleDetect && node.DownSince != 0
 	switch {
-	case request.RequiresAlive && isDownWithVideo && node.State != cluster.NodeRemoved:
+	case request.RequiresAlive && isDownWithData && node.State != cluster.NodeRemoved:
 		err = controlclient.ErrConflict.WithMessage("node %q is down, so a decommission would declare it dead: start it, "+
 			"or request the decommission again", node.Name)
-	case node.State == cluster.NodeDecommissioning && request.State == node.State && isDownWithVideo:
+	case node.State == cluster.NodeDecommissioning && request.State == node.State && isDownWithData:
 	case node.State == request.State, node.State == cluster.NodeRemoved && request.State == cluster.NodeDecommissioning:
 		return nil
 	case request.State == cluster.NodeActive:
@@ -72,7 +72,7 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	if err == nil {
 		node.State, node.DeclaredDeadSince = request.State, 0
 		node.StateRevision = c.markChanged(headerKey)
-		if isDownWithVideo && node.IsLeaving() {
+		if isDownWithData && node.IsLeaving() {
 			node.DeclaredDeadSince = node.DownSince
 		}
 		c.storeNode(node)

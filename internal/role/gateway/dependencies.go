@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
@@ -26,8 +28,11 @@ type dependencies struct {
 }
 
 func connectDependencies(ctx context.Context, env *node.Env) (dependencies, error) {
-	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(),
-		controlclient.Options{Capacity: env.GetBaseCapacity()})
+	var reported atomic.Pointer[dependencies]
+	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{
+		Capacity: env.GetBaseCapacity(),
+		Report:   func() cluster.NodeReport { return reported.Load().buildReport(env.Config.Name) },
+	})
 	if err != nil {
 		return dependencies{}, err
 	}
@@ -41,10 +46,23 @@ func connectDependencies(ctx context.Context, env *node.Env) (dependencies, erro
 		viewCheck: viewcheck.NewChecker(env.Client, control, computeViewDigest),
 	}
 	viewcheck.Serve(env.Server, control, computeViewDigest)
+	reported.Store(&connected)
 	return connected, nil
 }
 
-func (d dependencies) close() {
+// buildReport tells control whether erasing the gateway nodeName would lose events. d is nil until the outbox is open.
+func (d *dependencies) buildReport(nodeName string) cluster.NodeReport {
+	if d == nil {
+		return cluster.NodeReport{Gateway: &cluster.GatewayReport{HasUnstoredEvents: true}}
+	}
+	self, _ := d.control.GetNode(nodeName)
+	report := &cluster.GatewayReport{HasUnstoredEvents: d.publisher.HasUnstoredEvents()}
+	return cluster.NodeReport{
+		Gateway: report, Evacuated: self.State == cluster.NodeDecommissioning && !report.HasUnstoredEvents,
+	}
+}
+
+func (d *dependencies) close() {
 	d.feed.Close()
 	d.publisher.Close()
 	d.events.Close()
