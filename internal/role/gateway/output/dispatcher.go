@@ -46,6 +46,8 @@ type pendingMessage struct {
 	isUnneeded func() bool
 	// isRefusal marks a refusal that an operator retries. Until it reaches the head, other messages pass it.
 	isRefusal bool
+	// healthEntry is set for a health event that names cameras.
+	healthEntry *healthEntry
 }
 
 // queueKey selects a cameraQueue.
@@ -54,10 +56,9 @@ type queueKey struct {
 	isSiteHealth bool
 }
 
-// getQueueKey gives the health events of a site's cameras one queue. A condition can start in an event of one camera
-// and end in an event of several, and in the cameras' queues such an event would make their alerts wait for each other.
+// getQueueKey gives the health events that name several cameras a queue for each site.
 func getQueueKey(event *cluster.Event) queueKey {
-	if event.Type == cluster.EventHealth && event.Origin != nil {
+	if event.Type == cluster.EventHealth && event.Camera == "" && event.Origin != nil {
 		return queueKey{site: event.Origin.Site, isSiteHealth: true}
 	}
 	return queueKey{camera: event.Camera}
@@ -105,6 +106,7 @@ type dispatcher struct {
 
 	mutex                      sync.Mutex
 	queues                     map[queueKey]*cameraQueue
+	healthOrder                healthOrder
 	pendingCount, failingCount int
 	// lastPromptSuccess is the end of the latest attempt that succeeded within slowAttemptDuration.
 	lastPromptSuccess time.Time
@@ -116,18 +118,30 @@ type dispatcher struct {
 
 func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Event) error,
 	refuse func(*cluster.Event, error)) *dispatcher {
-	return &dispatcher{
+	d := &dispatcher{
 		ctx: ctx, send: send, refuse: refuse, queues: map[queueKey]*cameraQueue{}, finished: make(chan struct{}, 1),
 		slots: make(chan struct{}, maxInFlightCount), suspectSlots: make(chan struct{}, maxSuspectCount),
 		retryWindow: newRetryWindow(),
 	}
+	d.healthOrder = healthOrder{latest: map[healthKey]*healthEntry{}, enqueue: d.insertMessage}
+	return d
 }
 
 // queueMessage calls added.finish once the event is delivered or refused. It does not block.
 func (d *dispatcher) queueMessage(added pendingMessage) {
-	key := getQueueKey(added.event)
+	cameras := listHealthCameras(added.event)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.pendingCount++; len(cameras) > 0 {
+		d.healthOrder.addMessage(added, cameras)
+	} else {
+		d.insertMessage(added)
+	}
+}
+
+// insertMessage requires the mutex.
+func (d *dispatcher) insertMessage(added pendingMessage) {
+	key := getQueueKey(added.event)
 	queue := d.queues[key]
 	if queue == nil {
 		queue = &cameraQueue{}
@@ -138,7 +152,7 @@ func (d *dispatcher) queueMessage(added pendingMessage) {
 		index = queue.getPriorityCount()
 	}
 	queue.messages = slices.Insert(queue.messages, index, added)
-	if d.pendingCount++; len(queue.messages) == 1 {
+	if len(queue.messages) == 1 {
 		for _, mark := range []*timeMark{queue.suspectSince, queue.failingSince} {
 			if mark != nil { // The time without a message does not count.
 				*mark = *d.newMark()
@@ -196,6 +210,9 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 		d.setFailing(queue, false)
 		if isEmpty = len(queue.messages) == 0; isEmpty && queue.suspectSince == nil {
 			delete(d.queues, getQueueKey(head.event))
+		}
+		if head.healthEntry != nil {
+			d.healthOrder.removeEntry(head.healthEntry)
 		}
 		d.mutex.Unlock()
 		head.finish()

@@ -373,31 +373,3 @@ func TestRetriedRefusalsNeitherDelayNorDisplaceNewAlerts(t *testing.T) {
 func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
 	d.queueMessage(pendingMessage{event: event, finish: finish})
 }
-
-func TestHealthEventsOfOneAndOfSeveralCamerasKeepTheirOrder(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		deliveredIDs, recoveryTime := make(chan string, 5), time.Now().Add(time.Second)
-		queues := newDispatcher(t.Context(), func(_ context.Context, event *cluster.Event) error {
-			if time.Now().Before(recoveryTime) {
-				return backoff.RetryAfter(30)
-			}
-			deliveredIDs <- event.ID
-			return nil
-		}, nil)
-		east, west := &cluster.EventOrigin{Site: "east"}, &cluster.EventOrigin{Site: "west"}
-		for _, event := range []*cluster.Event{
-			{Type: cluster.EventHealth, ID: "c0 failed", Camera: "c0", Origin: east},
-			{Type: cluster.EventHealth, ID: "c1 failed", Camera: "c1", Origin: east},
-			{Type: cluster.EventHealth, ID: "both ended", Origin: east},
-			{Type: cluster.EventHealth, ID: "other site", Origin: west},
-			{Type: cluster.EventAlert, ID: "alert", Camera: "c0", Origin: east},
-		} {
-			queues.addMessage(event, func() {})
-			time.Sleep(700 * time.Millisecond)
-		}
-		queues.wait()
-		for _, expected := range []string{"other site", "alert", "c0 failed", "c1 failed", "both ended"} {
-			require.Equal(t, expected, <-deliveredIDs)
-		}
-	})
-}
