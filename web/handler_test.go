@@ -25,8 +25,8 @@ func TestIndexReferencesOnlyEmbeddedAssets(t *testing.T) {
 	references := regexp.MustCompile(`(?:src|href)="([^"]*)"`).FindAllStringSubmatch(index.Body.String(), -1)
 	require.NotEmpty(t, references)
 	for _, reference := range references {
-		require.Regexp(t, "^/assets/", reference[1])
-		asset := sendRequest(t, http.MethodGet, reference[1])
+		require.Regexp(t, `^\./assets/`, reference[1], "a proxy can add a path prefix")
+		asset := sendRequest(t, http.MethodGet, reference[1][1:])
 		require.Equal(t, http.StatusOK, asset.Code, reference[1])
 		require.Contains(t, asset.Header().Get("Cache-Control"), "immutable")
 	}

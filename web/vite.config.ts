@@ -1,6 +1,8 @@
 import { defineConfig } from 'vitest/config';
 
 export default defineConfig({
+  // A proxy can serve the console under a path prefix.
+  base: './',
   server: { proxy: process.env.FAIRCAM_URL ? { '/api': { target: process.env.FAIRCAM_URL, ws: true } } : {} },
   build: {
     // The Content-Security-Policy allows no data: URL.

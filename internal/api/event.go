@@ -40,7 +40,7 @@ type Alert struct {
 	ZoneName    string        `json:"zone_name,omitempty"`
 	Position    [2]float64    `json:"position" doc:"x and y in 0..1 of the middle of the box's bottom edge: a person's feet."`
 	OnsetTime   *time.Time    `json:"onset_time,omitempty" doc:"When the object entered. Absent if it was in the zone when this analyzer started."`
-	SnapshotURL string        `json:"snapshot_url,omitempty" doc:"Path of the JPEG snapshot, if there is one."`
+	SnapshotURL string        `json:"snapshot_url,omitempty" doc:"Path of the JPEG snapshot, if there is one. Append it to the URL that precedes /api/v1, including a path prefix."`
 	State       string        `json:"state" enum:"open,acknowledged,resolved"`
 	ReopenCount int           `json:"reopen_count"`
 	RaisedAt    time.Time     `json:"raised_at" doc:"When the analyzer raised the alert."`

@@ -54,6 +54,8 @@ type Client struct {
 	token        string
 	transport    *http.Transport
 	gatewayIndex *atomic.Int64
+	// hasReplied has an element for each of urls.
+	hasReplied []atomic.Bool
 }
 
 // New validates options and returns a client. It opens no connection.
@@ -69,6 +71,7 @@ func New(options Options) (*Client, error) {
 		}
 		client.urls = append(client.urls, strings.TrimSuffix(strings.TrimRight(parsed.String(), "/"), api.BasePath))
 	}
+	client.hasReplied = make([]atomic.Bool, len(client.urls))
 	tlsConfig, err := loadTLSConfig(options.CAFile)
 	if err != nil {
 		return nil, err
@@ -173,6 +176,7 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 	error) {
 	var failures []error
 	var mayHaveApplied atomic.Bool
+	probeContext := ctx
 	if method != http.MethodGet {
 		header.Set(api.CallIDHeader, rand.Text())
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
@@ -181,8 +185,13 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 	}
 	isConditional := header.Get("If-Match") != "" || header.Get("If-None-Match") != "" || ctx.Value(conditionalKey{}) != nil
 	isRepeatable := !isConditional && (method != http.MethodPost || ctx.Value(idempotentKey{}) != nil)
-	for range c.urls {
+	for attempt := range c.urls {
 		index, followsLostReply := c.gatewayIndex.Load(), mayHaveApplied.Load()
+		if attempt < len(c.urls)-1 && c.isUnresponsive(probeContext, index) {
+			c.skipGateway(index)
+			failures = append(failures, fmt.Errorf("%s did not reply within %s", c.urls[index], dialTimeout))
+			continue
+		}
 		response, err := c.sendTo(ctx, index, method, target, header, body)
 		if problem, isProblem := errors.AsType[*api.Problem](err); isProblem && followsLostReply {
 			problem.Detail += "; " + lostReplyNote
@@ -197,6 +206,26 @@ func (c *Client) send(ctx context.Context, method, target string, header http.He
 		}
 	}
 	return nil, fmt.Errorf("%w: %w", ErrNoReply, errors.Join(failures...))
+}
+
+// isUnresponsive does for a client's first use of an http:// gateway what the timeout of the handshake does for
+// https://: the kernel of a paused gateway still accepts connections. A server answers OPTIONS * without running a
+// handler, and any reply will do.
+func (c *Client) isUnresponsive(ctx context.Context, index int64) bool {
+	timed, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(timed, http.MethodOptions, c.urls[index], nil)
+	if err != nil || request.URL.Scheme != "http" || c.hasReplied[index].Load() {
+		return false
+	}
+	request.URL.Opaque = "*"
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return timed.Err() != nil && ctx.Err() == nil
+	}
+	_ = response.Body.Close()
+	c.hasReplied[index].Store(true)
+	return false
 }
 
 func (c *Client) sendTo(ctx context.Context, index int64, method, target string, header http.Header,

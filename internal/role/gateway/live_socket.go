@@ -23,12 +23,21 @@ const maxSocketStreamCount = 64
 
 // socketCommand is a client's text message.
 type socketCommand struct {
-	Subscribe *struct {
-		ID     uint32 `json:"id"`
-		Camera string `json:"camera"`
-		Stream string `json:"stream"`
-	} `json:"subscribe"`
-	Unsubscribe *uint32 `json:"unsubscribe"`
+	Subscribe   *socketSubscription `json:"subscribe"`
+	Unsubscribe *uint32             `json:"unsubscribe"`
+}
+
+type socketSubscription struct {
+	ID     uint32 `json:"id"`
+	Camera string `json:"camera"`
+	Stream string `json:"stream"`
+}
+
+// socketAuthorization is the result of authorizeLiveView for a subscription.
+type socketAuthorization struct {
+	*socketSubscription
+	call *request
+	err  error
 }
 
 // socketNotice is the gateway's text message: a stream's decoder configuration, its error, or an empty keepalive.
@@ -70,6 +79,11 @@ type liveSocket struct {
 	flow    *window.Flow
 	wakeup  chan struct{}
 	streams map[uint32]*socketStream
+	// pending has the subscriptions to cameras that the view lacks, whose authorization waits for the control leader.
+	pending        map[uint32]*socketSubscription
+	authorizations chan socketAuthorization
+	// lookupCount is the number of those authorizations, including the ones whose subscription has ended.
+	lookupCount int
 }
 
 func (s *server) serveLiveSocket(call *request, _ *noInput) error {
@@ -85,7 +99,8 @@ func (s *server) serveLiveSocket(call *request, _ *noInput) error {
 		defer func() { _ = conn.CloseNow() }()
 		socket := liveSocket{
 			server: s, call: call, conn: conn, flow: s.openFlow(call), wakeup: make(chan struct{}, 1),
-			streams: map[uint32]*socketStream{},
+			streams: map[uint32]*socketStream{}, pending: map[uint32]*socketSubscription{},
+			authorizations: make(chan socketAuthorization, maxSocketStreamCount),
 		}
 		defer socket.close()
 		_ = socket.run() // The client sees the closed connection.
@@ -98,9 +113,13 @@ func (l *liveSocket) close() {
 	for id := range l.streams {
 		l.closeStream(id)
 	}
+	for range l.lookupCount {
+		<-l.authorizations
+	}
 }
 
 func (l *liveSocket) closeStream(id uint32) {
+	delete(l.pending, id)
 	if stream, found := l.streams[id]; found {
 		stream.closeViewer()
 		delete(l.streams, id)
@@ -124,6 +143,11 @@ func (l *liveSocket) run() (err error) {
 		select {
 		case command := <-commands:
 			err = l.applyCommand(ctx, command)
+		case result := <-l.authorizations:
+			if l.lookupCount--; l.pending[result.ID] == result.socketSubscription {
+				delete(l.pending, result.ID)
+				err = l.openStream(ctx, result)
+			}
 		case <-l.wakeup:
 			err = l.sendRound(ctx)
 		case <-checks:
@@ -146,19 +170,37 @@ func (l *liveSocket) applyCommand(ctx context.Context, command socketCommand) er
 		return nil
 	}
 	l.closeStream(subscription.ID)
-	if len(l.streams) == maxSocketStreamCount {
+	if len(l.streams)+len(l.pending) == maxSocketStreamCount {
 		return l.sendError(ctx, subscription.ID, newProblem(http.StatusTooManyRequests,
 			"a socket carries at most %d streams: unsubscribe from one", maxSocketStreamCount))
 	}
-	stream := &socketStream{frameAt: time.Now()}
+	if _, isKnown := l.server.control.GetCamera(subscription.Camera); isKnown {
+		return l.openStream(ctx, l.authorizeSubscription(subscription))
+	}
+	if l.lookupCount == maxSocketStreamCount {
+		return l.sendError(ctx, subscription.ID, newProblem(http.StatusServiceUnavailable,
+			"this socket waits for the control leader to find %d cameras: retry", maxSocketStreamCount))
+	}
+	l.pending[subscription.ID] = subscription
+	l.lookupCount++
+	go func() { l.authorizations <- l.authorizeSubscription(subscription) }()
+	return nil
+}
+
+func (l *liveSocket) authorizeSubscription(subscription *socketSubscription) socketAuthorization {
 	call, err := l.server.authorizeLiveView(l.call.httpRequest, subscription.Camera)
+	return socketAuthorization{subscription, call, err}
+}
+
+func (l *liveSocket) openStream(ctx context.Context, result socketAuthorization) error {
+	stream, err := &socketStream{frameAt: time.Now()}, result.err
 	if err == nil {
-		stream.liveViewer, err = l.server.openLiveViewer(call, subscription.Stream, l.wakeup)
+		stream.liveViewer, err = l.server.openLiveViewer(result.call, result.Stream, l.wakeup)
 	}
 	if err != nil {
-		return l.sendError(ctx, subscription.ID, err)
+		return l.sendError(ctx, result.ID, err)
 	}
-	l.streams[subscription.ID] = stream
+	l.streams[result.ID] = stream
 	return nil
 }
 

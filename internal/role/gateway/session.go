@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
@@ -102,6 +103,11 @@ func (s *server) setSessionCookie(call *request, value string) {
 		cookie.MaxAge = -1
 	}
 	http.SetCookie(call.writer, cookie)
+	// The request does not show whether the caller has used the proxy's prefix, or the gateway's own address.
+	if public, err := url.Parse(s.getPublicURL(call)); err == nil && public.Path != "" {
+		cookie.Path = public.EscapedPath() + api.BasePath
+		http.SetCookie(call.writer, cookie)
+	}
 }
 
 func convertPrincipal(principal auth.Principal) api.Session {

@@ -1,4 +1,4 @@
-import { fetchResponse, hasStatus } from '../api/http';
+import { ROOT_PATH, fetchResponse, hasStatus } from '../api/http';
 import { createLimiter, sleep } from '../lib/async';
 import { MINUTE, SECOND } from '../lib/time';
 import { decodeRecordedFrame } from '../player/recorded-frame';
@@ -51,7 +51,7 @@ export async function loadSnapshot(
 
 async function fetchImage(source: SnapshotSource, cancellation: AbortSignal): Promise<Blob> {
   const signal = AbortSignal.any([cancellation, AbortSignal.timeout(LOAD_TIMEOUT_MS)]);
-  if (source.snapshot_url) return (await fetchResponse(source.snapshot_url, { signal })).blob();
+  if (source.snapshot_url) return (await fetchResponse(ROOT_PATH + source.snapshot_url, { signal })).blob();
   return decodeRecordedFrame(source.id, source.time + FRAME_ALIGNMENT_MS, signal);
 }
 

@@ -1,6 +1,8 @@
 import { formatIdentifier, formatServerMessage } from '../lib/format';
 
-const BASE_PATH = '/api/v1';
+/** A proxy's path prefix, or empty. The scripts of the page and of its workers are in assets/ under it. */
+export const ROOT_PATH = import.meta.env.PROD ? new URL(import.meta.url).pathname.replace(/\/assets\/[^/]*$/, '') : '';
+const BASE_PATH = `${ROOT_PATH}/api/v1`;
 /** Above the longest timeout of the gateway, which is 30 s for a probe. */
 const REQUEST_TIMEOUT_MS = 35_000;
 

@@ -101,6 +101,7 @@ type dispatcher struct {
 	refuse              func(*cluster.Event, error)
 	slots, suspectSlots chan struct{}
 	retryWindow         *retryWindow
+	history             *receiverHistory
 	finished            chan struct{}
 	group               sync.WaitGroup
 
@@ -121,7 +122,7 @@ func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Even
 	d := &dispatcher{
 		ctx: ctx, send: send, refuse: refuse, queues: map[queueKey]*cameraQueue{}, finished: make(chan struct{}, 1),
 		slots: make(chan struct{}, maxInFlightCount), suspectSlots: make(chan struct{}, maxSuspectCount),
-		retryWindow: newRetryWindow(),
+		retryWindow: newRetryWindow(), history: newReceiverHistory(),
 	}
 	d.healthOrder = healthOrder{latest: map[healthKey]*healthEntry{}, enqueue: d.insertMessage}
 	return d
@@ -230,6 +231,15 @@ func (d *dispatcher) isBlockedSince(mark *timeMark) bool {
 
 // deliverMessage repeats its attempts until one succeeds, or returns the error that makes event a refusal.
 func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) error {
+	key := getQueueKey(event)
+	if delay := d.history.getRetryDelay(key); delay > 0 { // The receiver replied so to an earlier worker.
+		d.mutex.Lock()
+		d.setFailing(queue, true)
+		d.mutex.Unlock()
+		if !concurrency.Sleep(d.ctx, delay) {
+			return d.ctx.Err()
+		}
+	}
 	policy := backoff.NewExponentialBackOff()
 	policy.InitialInterval, policy.MaxInterval = firstRetryInterval, maxRetryInterval
 	for rejectionCount := 0; ; {
@@ -243,6 +253,7 @@ func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) er
 		delay, isFinal := policy.NextBackOff(), isRefused || rejectionCount == maxRejectionCount
 		if requested, ok := errors.AsType[*backoff.RetryAfterError](err); ok {
 			delay = max(delay, min(requested.Duration, maxRetryAfter))
+			d.history.setRetryDelay(key, delay)
 		} else if isFinal {
 			return err
 		}

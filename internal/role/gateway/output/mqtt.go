@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -35,7 +36,8 @@ const (
 type brokerSender struct {
 	options     connectOptions
 	topicPrefix string
-	hasStatus   bool
+	// statusTopic is empty for a test message.
+	statusTopic string
 	connecting  singleflight.Group
 	lifetime    context.Context
 	cancel      context.CancelFunc
@@ -44,23 +46,51 @@ type brokerSender struct {
 	current brokerConnection
 }
 
-// newBrokerSender announces its availability unless outputID is empty. All gateways use one client ID for an output,
+// newBrokerSender announces its availability if stored has an ID. All gateways use one client ID for an output,
 // so the broker publishes the last will of a lost gateway before it accepts the next one.
-func newBrokerSender(spec api.OutputSpec, target *url.URL, outputID string) *brokerSender {
+func newBrokerSender(stored definition, target *url.URL) *brokerSender {
 	b := &brokerSender{
 		options: connectOptions{
-			spec: spec, target: target, clientID: ("faircam" + outputID + rand.Text())[:clientIDLength],
+			spec: stored.Spec, target: target, clientID: ("faircam" + stored.ID + rand.Text())[:clientIDLength],
 		},
-		topicPrefix: cmp.Or(strings.Trim(target.Path, "/"), defaultTopicPrefix), hasStatus: outputID != "",
+		topicPrefix: getTopicPrefix(target),
+	}
+	if stored.HasNamedStatus {
+		b.statusTopic = b.topicPrefix + "/" + statusType + "/" + stored.Name
+	} else if stored.ID != "" {
+		b.statusTopic = b.topicPrefix + "/" + statusType
 	}
 	b.lifetime, b.cancel = context.WithCancel(context.Background())
 	return b
 }
 
+func getTopicPrefix(target *url.URL) string {
+	return cmp.Or(strings.Trim(target.Path, "/"), defaultTopicPrefix)
+}
+
+// getTopicRoot identifies the broker and the topic prefix of spec, and is empty for a webhook.
+func getTopicRoot(spec api.OutputSpec) string {
+	target, err := url.Parse(spec.URL)
+	if err != nil || !isBroker(target) {
+		return ""
+	}
+	return strings.ToLower(getBrokerAddress(target)) + "/" + getTopicPrefix(target)
+}
+
+// needsNamedStatus reports whether stored, when it gets spec, must leave PREFIX/status to another of definitions. A
+// connection has one last will, so two outputs cannot share that topic. An output that has it keeps it.
+func needsNamedStatus(stored definition, spec api.OutputSpec, definitions []definition) bool {
+	root := getTopicRoot(spec)
+	hasTopic := func(candidate definition) bool {
+		return !candidate.HasNamedStatus && getTopicRoot(candidate.Spec) == root
+	}
+	return root != "" && !hasTopic(stored) && slices.ContainsFunc(definitions, hasTopic)
+}
+
 func (b *brokerSender) buildStatus(isOnline bool, timestamp time.Time) publication {
 	event := &cluster.Event{Type: statusType, ID: rand.Text(), Time: clock.FromStd(timestamp)}
 	outgoing, _ := buildMessage(event, "", fmt.Appendf(nil, `{"online":%t}`, isOnline)) // The data is valid JSON.
-	return publication{topic: b.buildTopic(outgoing), payload: outgoing.body, isRetained: true}
+	return publication{topic: b.statusTopic, payload: outgoing.body, isRetained: true}
 }
 
 func (b *brokerSender) sendMessage(ctx context.Context, outgoing message) error {
@@ -116,7 +146,7 @@ func (b *brokerSender) openConnection() (brokerConnection, error) {
 	ctx, cancel := context.WithTimeout(b.lifetime, attemptTimeout)
 	defer cancel()
 	options, connectTime := b.options, time.Now()
-	if b.hasStatus {
+	if b.statusTopic != "" {
 		options.will = new(b.buildStatus(false, connectTime.Add(willTimeOffset)))
 	}
 	connection, err := connectVersion5(ctx, options)
@@ -130,7 +160,7 @@ func (b *brokerSender) openConnection() (brokerConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.hasStatus {
+	if b.statusTopic != "" {
 		status := b.buildStatus(true, connectTime)
 		status.isRetained = !options.omitsRetain
 		// An access list that allows only the events' topics must not stop them.

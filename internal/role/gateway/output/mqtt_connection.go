@@ -58,8 +58,12 @@ type brokerConnection interface {
 	close()
 }
 
+func getBrokerAddress(target *url.URL) string {
+	return net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), defaultBrokerPorts[target.Scheme]))
+}
+
 func (o connectOptions) dialBroker(ctx context.Context) (net.Conn, error) {
-	address := net.JoinHostPort(o.target.Hostname(), cmp.Or(o.target.Port(), defaultBrokerPorts[o.target.Scheme]))
+	address := getBrokerAddress(o.target)
 	if o.target.Scheme == "mqtts" {
 		return (&tls.Dialer{Config: buildTLSConfig(o.spec)}).DialContext(ctx, "tcp", address)
 	}

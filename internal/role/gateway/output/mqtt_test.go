@@ -38,7 +38,7 @@ func serveVersion311(socket net.Conn, sendsRefusal bool, publications chan<- pub
 }
 
 // startBrokerSender returns a sender to a broker of its own, and the wills and messages that the broker receives.
-func startBrokerSender(t *testing.T, sendsRefusal bool) (*brokerSender, <-chan publication) {
+func startBrokerSender(t *testing.T, stored definition, sendsRefusal bool) (*brokerSender, <-chan publication) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -48,13 +48,13 @@ func startBrokerSender(t *testing.T, sendsRefusal bool) (*brokerSender, <-chan p
 			go serveVersion311(socket, sendsRefusal, publications)
 		}
 	}()
-	broker := newBrokerSender(api.OutputSpec{}, &url.URL{Scheme: "mqtt", Host: listener.Addr().String()}, "id")
+	broker := newBrokerSender(stored, &url.URL{Scheme: "mqtt", Host: listener.Addr().String()})
 	t.Cleanup(broker.close)
 	return broker, publications
 }
 
 func TestEachConnectionHasItsOwnWillDatedAfterItsOnlineStatus(t *testing.T) {
-	broker, publications := startBrokerSender(t, true)
+	broker, publications := startBrokerSender(t, definition{ID: "id"}, true)
 	messageIDs := map[string]bool{}
 	for range 2 {
 		require.NoError(t, broker.connect(t.Context()))
@@ -70,7 +70,7 @@ func TestEachConnectionHasItsOwnWillDatedAfterItsOnlineStatus(t *testing.T) {
 
 func TestBrokerWithoutVersion5StillReceivesMessages(t *testing.T) {
 	for _, sendsRefusal := range []bool{true, false} {
-		broker, publications := startBrokerSender(t, sendsRefusal)
+		broker, publications := startBrokerSender(t, definition{ID: "id"}, sendsRefusal)
 		require.NoError(t, broker.sendMessage(t.Context(), message{eventType: "alert", site: "east", camera: "a"}))
 		require.Equal(t, "MQTT 3.1.1", broker.getProtocol())
 		require.Equal(t, []string{"will faircam/status", "faircam/status", "faircam/alert/east/a"},
@@ -81,4 +81,25 @@ func TestBrokerWithoutVersion5StillReceivesMessages(t *testing.T) {
 func TestTopicKeepsEmptySiteLevel(t *testing.T) {
 	broker := &brokerSender{topicPrefix: defaultTopicPrefix}
 	require.Equal(t, "faircam/alert//c1", broker.buildTopic(message{eventType: "alert", camera: "c1"}))
+}
+
+func TestOutputWithNamedStatusLeavesTheSharedTopicAlone(t *testing.T) {
+	broker, publications := startBrokerSender(t, definition{ID: "id", Name: "east", HasNamedStatus: true}, true)
+	require.NoError(t, broker.connect(t.Context()))
+	require.Equal(t, []string{"will faircam/status/east", "faircam/status/east"},
+		[]string{(<-publications).topic, (<-publications).topic})
+}
+
+func TestOnlyOneOutputGetsTheStatusTopicOfABrokerAndPrefix(t *testing.T) {
+	first := definition{Spec: api.OutputSpec{URL: "mqtt://broker"}}
+	named, webhook := definition{Spec: first.Spec, HasNamedStatus: true}, definition{Spec: api.OutputSpec{URL: "http://broker"}}
+	for target, expected := range map[string]bool{
+		"mqtt://broker": true, "mqtt://Broker:1883/faircam/": true,
+		"mqtt://broker/other": false, "mqtt://broker:1884": false, "mqtt://other": false, "http://broker": false,
+	} {
+		require.Equal(t, expected, needsNamedStatus(definition{}, api.OutputSpec{URL: target}, []definition{first, webhook}), target)
+	}
+	require.False(t, needsNamedStatus(first, first.Spec, []definition{first, named}))
+	require.True(t, needsNamedStatus(named, first.Spec, []definition{first, named}))
+	require.False(t, needsNamedStatus(named, first.Spec, []definition{named}), "the first output was removed")
 }

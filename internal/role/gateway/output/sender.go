@@ -40,12 +40,12 @@ type sender interface {
 	close()
 }
 
-// newSender takes an empty outputID for a test message.
-func newSender(spec api.OutputSpec, outputID string) sender {
-	if target, err := url.Parse(spec.URL); err == nil && isBroker(target) {
-		return newBrokerSender(spec, target, outputID)
+// newSender takes a definition without an ID for a test message.
+func newSender(stored definition) sender {
+	if target, err := url.Parse(stored.Spec.URL); err == nil && isBroker(target) {
+		return newBrokerSender(stored, target)
 	}
-	return newWebhookSender(spec)
+	return newWebhookSender(stored.Spec)
 }
 
 // setDiscardOnClose sets whether closing socket drops its unsent bytes. Otherwise the kernel retransmits them for

@@ -92,7 +92,7 @@ func (s *Service) Run(ctx context.Context) {
 				delete(workers, stored.Name)
 				continue
 			}
-			started := newWorker(ctx, s, stored)
+			started := newWorker(ctx, s, stored, s.getProgress(stored), workers[stored.Name])
 			current[stored.Name] = started
 			group.Go(started.run)
 		}
@@ -116,7 +116,7 @@ func (s *Service) TestOutput(ctx context.Context, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	receiver := newSender(stored.Spec, "")
+	receiver := newSender(definition{Spec: stored.Spec})
 	defer receiver.close()
 	return receiver.sendMessage(ctx, outgoing)
 }

@@ -38,6 +38,8 @@ type definition struct {
 	FirstCursor string
 	// The refusals before RetryBefore are sent again, and those before DismissBefore are given up.
 	RetryBefore, DismissBefore clock.Time
+	// HasNamedStatus selects the MQTT topic PREFIX/status/NAME, because another output has PREFIX/status.
+	HasNamedStatus bool `json:",omitempty"`
 
 	revision int64
 }
@@ -146,7 +148,9 @@ func (s *Service) prepareDefinition(ctx context.Context, name string, spec api.O
 		stored.SpecVersion++
 	}
 	previousSecret = stored.Spec.Secret
-	stored.Spec, err = parseSpec(name, spec, stored.Spec)
+	spec, err = parseSpec(name, spec, stored.Spec)
+	stored.HasNamedStatus = needsNamedStatus(stored, spec, s.listDefinitions())
+	stored.Spec = spec
 	return stored, previousSecret, err
 }
 

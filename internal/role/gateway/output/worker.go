@@ -52,15 +52,20 @@ type worker struct {
 	refusedIDs map[string]bool
 }
 
-func newWorker(ctx context.Context, service *Service, stored definition) *worker {
+// newWorker takes the worker that it replaces, or nil.
+func newWorker(ctx context.Context, service *Service, stored definition, start progress, previous *worker) *worker {
 	w := &worker{
-		definition: stored, service: service, sender: newSender(stored.Spec, stored.ID),
-		progress: service.getProgress(stored), recentAlerts: map[string][]*cluster.Event{},
-		startedAt: service.options.Clock.Now(), refusedIDs: map[string]bool{},
+		definition: stored, service: service, sender: newSender(stored),
+		progress: start, startedAt: service.options.Clock.Now(), refusedIDs: map[string]bool{},
 	}
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.logThrottle.Interval, w.readCursor = errorLogInterval, w.progress.Cursor
 	w.dispatcher = newDispatcher(w.ctx, w.sendEvent, w.storeRefusal)
+	if previous != nil && previous.ID == stored.ID && previous.Spec.URL == stored.Spec.URL {
+		w.dispatcher.history = previous.dispatcher.history
+	}
+	// An alert that was only queued is read again, and must not suppress a linked one if the output no longer selects it.
+	w.recentAlerts = w.dispatcher.history.copyConfirmedAlerts()
 	w.updateProgress(func(current *progress) {
 		current.Status.Gateway = service.options.Name
 		current.ClearedBefore = max(current.ClearedBefore, stored.DismissBefore)
@@ -182,7 +187,7 @@ func (w *worker) addUnlessLinked(event *cluster.Event) bool {
 	if slices.ContainsFunc(recent, func(sent *cluster.Event) bool { return cluster.MatchOnsets(event, sent) }) {
 		return false
 	}
-	w.recentAlerts[event.Camera] = append(recent[max(len(recent)+1-recentAlertCount, 0):], event)
+	w.recentAlerts[event.Camera] = appendRecentAlert(recent, event)
 	return true
 }
 
@@ -190,6 +195,9 @@ func (w *worker) sendEvent(ctx context.Context, event *cluster.Event) error {
 	if err := w.encodeAndSend(ctx, event); err != nil {
 		w.recordFailure(err)
 		return err
+	}
+	if event.Alert != nil {
+		w.dispatcher.history.addConfirmedAlert(event)
 	}
 	w.updateProgress(func(current *progress) {
 		current.Status.DeliveredCount++
