@@ -96,3 +96,9 @@ Its 33 filler events now have one ID. They fill the publisher's memory as before
 The lead developer, a model, repeated both at `9aa24d2`, pinned to cores that other work shared, at load averages of up to 150. All 73 Go packages without real-time scenarios passed on four cores.
 On two, 65 of 69 browser tests passed. Three of the others timed out, and one export lacked the alert's time. They were not traced further.
 A random test that failed without load had [a cause in the product](bug-capture-time-after-arrival.md).
+
+## Capture tests with RTSP sessions in real time
+
+A fixer, a model, ran the tests of session limits, refused streams, stops and credentials as 16 processes on four cores. 18 of 79 runs failed, and 31 of 62 with pauses of up to 0.9 s.
+Two tests dialed once and missed the handshake's 600 ms, one missed its 5 s, and one read a report between a yield and the end of its session.
+All now run on the virtual clock over in-memory connections, with the same limits, and 240 of 240 runs passed. For that, `rtsp.Options.DialSocket` is exported.

@@ -22,6 +22,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
@@ -99,6 +100,8 @@ type services struct {
 	canStoreTimeError atomic.Bool
 	// clusterTimeAdopted is closed once all held video is dated by the cluster clock. None is stored before.
 	clusterTimeAdopted chan struct{}
+	// dialSocket, unless nil, replaces TCP for the connections to cameras.
+	dialSocket func(ctx context.Context, address string) (rtsp.Socket, error)
 }
 
 // Run captures the cameras that control assigns to this node, until ctx ends.

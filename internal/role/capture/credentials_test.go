@@ -10,20 +10,16 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
 // startCandidate runs a pipeline that receives a simulated camera over RTSP and stores nothing.
 func startCandidate(t *testing.T, behavior simulator.Behavior, password string) *pipeline {
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-	server, err := simulator.Start(simulator.Options{
-		Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream, Behavior: behavior}},
-	})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	env := nodetest.NewEnv(t, "candidate", cluster.RoleCapture)
+	camera := startRTSPCamera(t, shortGOP, behavior)
+	env := nodetest.NewMemoryNetwork(t).NewEnv(t, "candidate", cluster.RoleCapture)
 	shared := &services{
-		env: env, config: Config{SegmentDuration: time.Second}, counters: newCounters(env.Metrics),
+		env: env, config: Config{SegmentDuration: time.Second}, counters: newCounters(env.Metrics), dialSocket: dialMemory,
 		encoder: newEncoder(2, env.Config.Scheduler, env.Work),
 		spool:   newSpool(vfs.NewMemory(), "spool", 0, env.Cipher, env.Logger),
 	}
@@ -32,7 +28,7 @@ func startCandidate(t *testing.T, behavior simulator.Behavior, password string) 
 	finished := make(chan *pipeline)
 	p := startPipeline(shared, cluster.Camera{ID: testCameraID, Owner: "owner", Candidate: "candidate",
 		Spec: cluster.CameraSpec{
-			MainURL: server.ListCameras()[0].MainURL, Username: "operator", Password: password, BitrateMbps: 1,
+			MainURL: camera.MainURL, Username: "operator", Password: password, BitrateMbps: 1,
 		}}, newBacklog(testCameraID, shared.spool, &shared.budget), finished)
 	t.Cleanup(func() {
 		p.stop()
@@ -62,27 +58,29 @@ func TestChangedCredentialsKeepTheSessionAndArePendingUntilAccepted(t *testing.T
 		"accepted": {simulator.Behavior{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p := startCandidate(t, test.behavior, "old")
-			waitUntil(t, "video arrives", func() bool { return p.streamingSince.load() != 0 })
-			since := p.streamingSince.load()
-			p.setPassword("new")
-			changedAt := p.env.Clock.Now()
-			waitUntil(t, "video continues", func() bool {
-				return p.segmenter.hasCertainlyPassed(changedAt.Add(time.Second)) &&
-					p.getStatus(changedAt, false).HasPendingCredentials == test.expectedPending
+			clocktest.Run(t, func(t *testing.T) {
+				p := startCandidate(t, test.behavior, "old")
+				waitUntil(t, "video arrives", func() bool { return p.streamingSince.load() != 0 })
+				since := p.streamingSince.load()
+				p.setPassword("new")
+				changedAt := p.env.Clock.Now()
+				waitUntil(t, "video continues", func() bool {
+					return p.segmenter.hasCertainlyPassed(changedAt.Add(time.Second)) &&
+						p.getStatus(changedAt, false).HasPendingCredentials == test.expectedPending
+				})
+				require.Equal(t, since, p.streamingSince.load())
+				require.EqualValues(t, 1, p.counters.sessions.Load())
 			})
-			require.Equal(t, since, p.streamingSince.load())
-			require.EqualValues(t, 1, p.counters.sessions.Load())
 		})
 	}
 }
 
 func TestNewCredentialsReplaceRejectedOnes(t *testing.T) {
-	t.Parallel()
-	p := startCandidate(t, simulator.Behavior{Username: "operator", Password: "new"}, "old")
-	waitUntil(t, "the login fails", func() bool { return p.gaps.getState().Cause == cluster.CauseAuthenticationFailed })
-	p.setPassword("new")
-	waitUntil(t, "video arrives", func() bool { return p.streamingSince.load() != 0 })
-	require.False(t, p.hasPendingCredentials())
+	clocktest.Run(t, func(t *testing.T) {
+		p := startCandidate(t, simulator.Behavior{Username: "operator", Password: "new"}, "old")
+		waitUntil(t, "the login fails", func() bool { return p.gaps.getState().Cause == cluster.CauseAuthenticationFailed })
+		p.setPassword("new")
+		waitUntil(t, "video arrives", func() bool { return p.streamingSince.load() != 0 })
+		require.False(t, p.hasPendingCredentials())
+	})
 }

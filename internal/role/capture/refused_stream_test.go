@@ -1,10 +1,9 @@
 package capture
 
 import (
+	"context"
 	"io"
 	"net"
-	"net/url"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
@@ -26,8 +26,7 @@ type refusingProxy struct {
 
 func (r *refusingProxy) refuseSessions() { r.once.Do(func() { close(r.refusal) }) }
 
-func (r *refusingProxy) forwardConnection(client net.Conn, cameraAddress string) {
-	defer client.Close()
+func (r *refusingProxy) forwardConnection(client, camera net.Conn) {
 	select {
 	case <-r.refusal:
 		r.refusedCount.Add(1)
@@ -35,12 +34,9 @@ func (r *refusingProxy) forwardConnection(client net.Conn, cameraAddress string)
 		return
 	default:
 	}
-	if camera, err := net.Dial("tcp", cameraAddress); err == nil {
-		defer camera.Close()
-		go func() { _, _ = io.Copy(client, camera) }()
-		go func() { _, _ = io.Copy(camera, client) }()
-		<-r.refusal
-	}
+	go func() { _, _ = io.Copy(client, camera) }()
+	go func() { _, _ = io.Copy(camera, client) }()
+	<-r.refusal
 }
 
 // waitPastFirstYield waits for twice as many refusals of each of nodeCount nodes as precede the first yield.
@@ -52,31 +48,17 @@ func (r *refusingProxy) waitPastFirstYield(t *testing.T, nodeCount int64) {
 
 // startClusterWithRefusingProxy puts the proxy before the main stream or the substream of a camera without a session limit.
 func startClusterWithRefusingProxy(t *testing.T, priority cluster.Priority, isMain bool) (*testCluster, *refusingProxy) {
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}}})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	target, err := url.Parse(server.ListCameras()[0].MainURL)
-	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	proxy := &refusingProxy{refusal: make(chan struct{})}
-	t.Cleanup(proxy.refuseSessions)
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go proxy.forwardConnection(client, target.Host)
-		}
-	}()
+	source, proxy := startRTSPCamera(t, shortGOP, simulator.Behavior{}), &refusingProxy{refusal: make(chan struct{})}
+	context.AfterFunc(t.Context(), proxy.refuseSessions)
 	c := startTestCluster(t, priority, cameraModel{})
 	c.updateCamera(func(camera *cluster.Camera) {
 		spec := &camera.Spec
-		spec.MainURL, spec.SubURL, spec.Detector = target.String(), server.ListCameras()[0].SubURL, cluster.DetectorSynthetic
+		spec.MainURL, spec.SubURL, spec.Detector = source.MainURL, source.SubURL, cluster.DetectorSynthetic
 		proxiedURL := &spec.SubURL
 		if isMain {
 			proxiedURL = &spec.MainURL
 		}
-		*proxiedURL = strings.Replace(*proxiedURL, target.Host, listener.Addr().String(), 1)
+		*proxiedURL = startCameraProxy(t, *proxiedURL, proxy.forwardConnection)
 	})
 	return c, proxy
 }
@@ -84,53 +66,55 @@ func startClusterWithRefusingProxy(t *testing.T, priority cluster.Priority, isMa
 func (y *substreamYield) hasYielded() bool { return y.getRemainingTime() > -time.Hour }
 
 func TestOwnerKeepsTheSubstreamOfACameraThatHasServedBothStreams(t *testing.T) {
-	t.Parallel()
-	c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
-	c.assignCamera("capture-0", "")
-	owner := c.startRTSPPipeline("capture-0")
-	waitUntil(t, "the owner has both streams", owner.hasHadBothStreams.Load)
-	proxy.refuseSessions()
-	proxy.waitPastFirstYield(t, 1)
-	require.False(t, owner.ownerYield.hasYielded())
+	clocktest.Run(t, func(t *testing.T) {
+		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
+		c.assignCamera("capture-0", "")
+		owner := c.startRTSPPipeline("capture-0")
+		waitUntil(t, "the owner has both streams", owner.hasHadBothStreams.Load)
+		proxy.refuseSessions()
+		proxy.waitPastFirstYield(t, 1)
+		require.False(t, owner.ownerYield.hasYielded())
+	})
 }
 
 func TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart(t *testing.T) {
-	t.Parallel()
-	c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
-	proxy.refuseSessions()
-	c.assignCamera("capture-0", "")
-	owner := c.startRTSPPipeline("capture-0")
-	waitUntil(t, "the owner has yielded, or has been refused for 20 s", func() bool {
-		return owner.ownerYield.hasYielded() || proxy.refusedCount.Load() > int64(20*time.Second/redialInterval)
+	clocktest.Run(t, func(t *testing.T) {
+		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
+		proxy.refuseSessions()
+		c.assignCamera("capture-0", "")
+		owner := c.startRTSPPipeline("capture-0")
+		waitUntil(t, "the owner has yielded, or has been refused for 20 s", func() bool {
+			return owner.ownerYield.hasYielded() || proxy.refusedCount.Load() > int64(20*time.Second/redialInterval)
+		})
+		knownbug.ExpectFailure(t, "one-stream-refused", func(t knownbug.T) { require.False(t, owner.ownerYield.hasYielded()) })
 	})
-	knownbug.ExpectFailure(t, "one-stream-refused", func(t knownbug.T) { require.False(t, owner.ownerYield.hasYielded()) })
 }
 
 func TestStandbyKeepsTheMainStreamOfACameraThatHasServedThreeSessions(t *testing.T) {
-	t.Parallel()
-	c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
-	c.assignCamera("capture-0", "capture-1")
-	c.startRTSPPipeline("capture-0")
-	standby := c.startRTSPPipeline("capture-1")
-	waitUntil(t, "the camera serves three sessions", standby.hasHadThirdSession.Load)
-	proxy.refuseSessions()
-	proxy.waitPastFirstYield(t, 2)
-	require.False(t, standby.mainStreamYield.hasYielded())
+	clocktest.Run(t, func(t *testing.T) {
+		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
+		c.assignCamera("capture-0", "capture-1")
+		c.startRTSPPipeline("capture-0")
+		standby := c.startRTSPPipeline("capture-1")
+		waitUntil(t, "the camera serves three sessions", standby.hasHadThirdSession.Load)
+		proxy.refuseSessions()
+		proxy.waitPastFirstYield(t, 2)
+		require.False(t, standby.mainStreamYield.hasYielded())
+	})
 }
 
 func TestStandbyThatYieldsItsMainStreamIsNotReportedLate(t *testing.T) {
-	t.Parallel()
-	c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
-	proxy.refuseSessions()
-	c.assignCamera("capture-0", "capture-1")
-	c.startRTSPPipeline("capture-0")
-	standby := c.startRTSPPipeline("capture-1")
-	waitUntil(t, "the standby has yielded", func() bool {
-		return standby.mainStreamYield.hasYielded() && standby.getReceiveDelay(c.clock.Now()) > 2*cluster.MaxTimelyDelay ||
-			standby.mainStreamYield.hasYielded() && standby.mainStreamYield.getRemainingTime() < 0
+	clocktest.Run(t, func(t *testing.T) {
+		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
+		proxy.refuseSessions()
+		c.assignCamera("capture-0", "capture-1")
+		c.startRTSPPipeline("capture-0")
+		standby := c.startRTSPPipeline("capture-1")
+		waitUntil(t, "the standby has yielded", func() bool {
+			return standby.mainStreamYield.hasYielded() && standby.getReceiveDelay(c.clock.Now()) > 2*cluster.MaxTimelyDelay
+		})
+		require.Positive(t, standby.mainStreamYield.getRemainingTime())
+		require.Zero(t, standby.getSessionReport(c.clock.Now()).ReceiveDelay)
+		waitUntil(t, "the standby has video again", func() bool { return standby.streamingSince.load() != 0 })
 	})
-	if report := standby.getSessionReport(c.clock.Now()); standby.mainStreamYield.getRemainingTime() > 0 {
-		require.Zero(t, report.ReceiveDelay)
-	}
-	waitUntil(t, "the standby has video again", func() bool { return standby.streamingSince.load() != 0 })
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/textproto"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +24,7 @@ import (
 	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
@@ -73,26 +73,10 @@ func (l *sessionLimiter) waitForRace() {
 
 // startProxy returns the URL that reaches cameraURL through the limiter.
 func (l *sessionLimiter) startProxy(t *testing.T, stream, cameraURL string) string {
-	target, err := url.Parse(cameraURL)
-	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go l.forwardConnection(client, stream, target.Host)
-		}
-	}()
-	return strings.Replace(cameraURL, target.Host, listener.Addr().String(), 1)
+	return startCameraProxy(t, cameraURL, func(client, camera net.Conn) { l.forwardConnection(client, camera, stream) })
 }
 
-func (l *sessionLimiter) forwardConnection(client net.Conn, stream, cameraAddress string) {
-	defer client.Close()
-	camera, err := net.Dial("tcp", cameraAddress)
-	if err != nil {
-		return
-	}
-	defer camera.Close()
+func (l *sessionLimiter) forwardConnection(client, camera net.Conn, stream string) {
 	go func() { _, _ = io.Copy(client, camera) }()
 	requests := textproto.NewReader(bufio.NewReader(client))
 	for isSetup := false; !isSetup; {
@@ -116,7 +100,7 @@ func (l *sessionLimiter) forwardConnection(client net.Conn, stream, cameraAddres
 	_, _ = io.Copy(camera, requests.R)
 }
 
-// startRTSPPipeline runs the camera's pipeline with real RTSP sessions, on a new node and in real time.
+// startRTSPPipeline runs the camera's pipeline with real RTSP sessions, on a new node.
 func (c *testCluster) startRTSPPipeline(name string) *pipeline {
 	env, client := c.network.NewEnv(c.t, name, cluster.RoleCapture), &testControl{testCluster: c, name: name}
 	env.Clock.Adjust(0, 0)
@@ -125,11 +109,11 @@ func (c *testCluster) startRTSPPipeline(name string) *pipeline {
 	events := publisher.New(eventEnv, eventControl)
 	shared := &services{
 		env: env, config: Config{SegmentDuration: time.Second}, control: client, publisher: c,
-		counters: newCounters(env.Metrics),
-		reader:   videolog.NewReader(env.GetVideoEnvironment(), client),
-		sender:   videolog.NewSender(env.GetVideoEnvironment(), client, videolog.SenderConfig{}),
-		encoder:  newEncoder(2, env.Config.Scheduler, env.Work),
-		spool:    newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
+		counters: newCounters(env.Metrics), dialSocket: dialMemory,
+		reader:  videolog.NewReader(env.GetVideoEnvironment(), client),
+		sender:  videolog.NewSender(env.GetVideoEnvironment(), client, videolog.SenderConfig{}),
+		encoder: newEncoder(2, env.Config.Scheduler, env.Work),
+		spool:   newSpool(vfs.NewMemory(), "spool", 1<<30, env.Cipher, env.Logger),
 		dispatcher: analysis.NewDispatcher(analysis.Config{
 			NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server,
 		}, eventControl, events),
@@ -167,70 +151,67 @@ func (c *testCluster) startRTSPPipeline(name string) *pipeline {
 
 // startCluster returns a cluster whose camera is behind the limiter.
 func (l *sessionLimiter) startCluster(t *testing.T, priority cluster.Priority) *testCluster {
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-	server, err := simulator.Start(simulator.Options{
-		Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}},
-	})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
+	source := startRTSPCamera(t, shortGOP, simulator.Behavior{})
 	c := startTestCluster(t, priority, cameraModel{})
 	c.updateCamera(func(camera *cluster.Camera) {
-		camera.Spec.MainURL = l.startProxy(t, "main", server.ListCameras()[0].MainURL)
-		camera.Spec.SubURL = l.startProxy(t, "sub", server.ListCameras()[0].SubURL)
+		camera.Spec.MainURL = l.startProxy(t, "main", source.MainURL)
+		camera.Spec.SubURL = l.startProxy(t, "sub", source.SubURL)
 		camera.Spec.Detector = cluster.DetectorSynthetic
 	})
 	return c
 }
 
 func TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams(t *testing.T) {
-	t.Parallel()
 	for _, firstStream := range []string{"main", "sub"} {
 		t.Run(firstStream, func(t *testing.T) {
-			t.Parallel()
-			limiter := &sessionLimiter{firstStream: firstStream}
-			c := limiter.startCluster(t, cluster.PriorityCritical)
-			c.assignCamera("capture-0", "capture-1")
-			owner, standby := c.startRTSPPipeline("capture-0"), c.startRTSPPipeline("capture-1")
-			hasMainStream := func() bool { return owner.streamingSince.load() != 0 || standby.streamingSince.load() != 0 }
-			hasSubstream := func() bool {
-				return slices.ContainsFunc([]*pipeline{owner, standby}, func(p *pipeline) bool {
-					lane := p.lane.Load()
-					return lane != nil && lane.HasKeyframe()
-				})
-			}
-			limiter.waitForRace()
-			waitUntil(t, "a node receives a stream", func() bool { return hasMainStream() || hasSubstream() })
-			require.Eventually(t, func() bool { return hasMainStream() && hasSubstream() }, 5*time.Second, tickInterval,
-				"both sessions stay on the %s stream", firstStream)
+			clocktest.Run(t, func(t *testing.T) {
+				limiter := &sessionLimiter{firstStream: firstStream}
+				c := limiter.startCluster(t, cluster.PriorityCritical)
+				c.assignCamera("capture-0", "capture-1")
+				owner, standby := c.startRTSPPipeline("capture-0"), c.startRTSPPipeline("capture-1")
+				hasMainStream := func() bool { return owner.streamingSince.load() != 0 || standby.streamingSince.load() != 0 }
+				hasSubstream := func() bool {
+					return slices.ContainsFunc([]*pipeline{owner, standby}, func(p *pipeline) bool {
+						lane := p.lane.Load()
+						return lane != nil && lane.HasKeyframe()
+					})
+				}
+				limiter.waitForRace()
+				waitUntil(t, "a node receives a stream", func() bool { return hasMainStream() || hasSubstream() })
+				require.Eventually(t, func() bool { return hasMainStream() && hasSubstream() }, 5*time.Second, tickInterval,
+					"both sessions stay on the %s stream", firstStream)
+			})
 		})
 	}
 }
 
 func TestOwnerYieldsTheLastSessionToItsMainStream(t *testing.T) {
-	t.Parallel()
-	limiter := &sessionLimiter{firstStream: "sub", sessionCount: 1}
-	c := limiter.startCluster(t, cluster.PriorityNormal)
-	c.assignCamera("capture-0", "")
-	owner := c.startRTSPPipeline("capture-0")
-	limiter.waitForRace()
-	require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 30*time.Second, tickInterval)
+	clocktest.Run(t, func(t *testing.T) {
+		limiter := &sessionLimiter{firstStream: "sub", sessionCount: 1}
+		c := limiter.startCluster(t, cluster.PriorityNormal)
+		c.assignCamera("capture-0", "")
+		owner := c.startRTSPPipeline("capture-0")
+		limiter.waitForRace()
+		require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 30*time.Second, tickInterval)
+	})
 }
 
 func TestOwnerYieldsToItsMainStreamAfterAnotherClientHasTakenASession(t *testing.T) {
-	t.Parallel()
-	limiter := &sessionLimiter{}
-	c := limiter.startCluster(t, cluster.PriorityNormal)
-	c.assignCamera("capture-0", "")
-	owner := c.startRTSPPipeline("capture-0")
-	waitUntil(t, "the camera has served both streams", owner.hasHadBothStreams.Load)
-	limiter.mutex.Lock()
-	limiter.sessionCount++
-	limiter.mutex.Unlock()
-	mainClient, _ := limiter.clients.Load("main")
-	require.NoError(t, mainClient.(net.Conn).Close())
-	waitUntil(t, "the main stream has ended", func() bool { return owner.streamingSince.load() == 0 })
-	knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
-		require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 8*time.Second, tickInterval)
+	clocktest.Run(t, func(t *testing.T) {
+		limiter := &sessionLimiter{}
+		c := limiter.startCluster(t, cluster.PriorityNormal)
+		c.assignCamera("capture-0", "")
+		owner := c.startRTSPPipeline("capture-0")
+		waitUntil(t, "the camera has served both streams", owner.hasHadBothStreams.Load)
+		limiter.mutex.Lock()
+		limiter.sessionCount++
+		limiter.mutex.Unlock()
+		mainClient, _ := limiter.clients.Load("main")
+		require.NoError(t, mainClient.(net.Conn).Close())
+		waitUntil(t, "the main stream has ended", func() bool { return owner.streamingSince.load() == 0 })
+		knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
+			require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 8*time.Second, tickInterval)
+		})
 	})
 }
 
@@ -272,28 +253,27 @@ func TestOnlyARefusalThatAnotherSessionExplainsIsReportedAsASessionLimit(t *test
 
 // Both streams of a camera that has rebooted keep the error of their last attempt until their first keyframe.
 func TestSessionThatWaitsForItsKeyframeIsNotRefused(t *testing.T) {
-	t.Parallel()
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}}})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	p := &pipeline{services: &services{env: nodetest.NewEnv(t, "owner", cluster.RoleCapture)}}
-	p.substreamError.Store(new(io.EOF))
-	p.isRefused.Store(true)
-	p.hasReachedCamera.Store(true)
-	require.True(t, p.lacksMainSession())
-	require.ErrorIs(t, p.getSubstreamFailure(), io.EOF)
+	clocktest.Run(t, func(t *testing.T) {
+		source := startRTSPCamera(t, shortGOP, simulator.Behavior{})
+		env := nodetest.NewMemoryNetwork(t).NewEnv(t, "owner", cluster.RoleCapture)
+		p := &pipeline{services: &services{env: env, dialSocket: dialMemory}}
+		p.substreamError.Store(new(io.EOF))
+		p.isRefused.Store(true)
+		p.hasReachedCamera.Store(true)
+		require.True(t, p.lacksMainSession())
+		require.ErrorIs(t, p.getSubstreamFailure(), io.EOF)
 
-	client := rtsp.NewClient(p.buildClientOptions(streamSource{url: server.ListCameras()[0].MainURL}))
-	defer client.Close()
-	session, err := client.Dial(t.Context())
-	require.NoError(t, err)
-	p.mainClient.Store(client)
-	p.subClient.Store(client)
-	ctx, cancel := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer cancel()
-	group.Go(func() { _ = session.Run(ctx, func(media.Frame, cluster.GapCause) error { return nil }) })
-	waitUntil(t, "neither stream is refused", func() bool { return !p.lacksMainSession() && p.getSubstreamFailure() == nil })
+		client := rtsp.NewClient(p.buildClientOptions(streamSource{url: source.MainURL}))
+		defer client.Close()
+		session, err := client.Dial(t.Context())
+		require.NoError(t, err)
+		p.mainClient.Store(client)
+		p.subClient.Store(client)
+		ctx, cancel := context.WithCancel(t.Context())
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		group.Go(func() { _ = session.Run(ctx, func(media.Frame, cluster.GapCause) error { return nil }) })
+		waitUntil(t, "neither stream is refused", func() bool { return !p.lacksMainSession() && p.getSubstreamFailure() == nil })
+	})
 }

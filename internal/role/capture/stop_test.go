@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"net/url"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
 
 // proxyPauseDuration is one GOP, so the pause leaves the frame counter as a discard would.
@@ -71,26 +70,13 @@ func forwardWithPause(client io.Writer, camera io.Reader, onResume func()) {
 
 // startPausingProxy returns the URL that reaches cameraURL through forwardWithPause.
 func startPausingProxy(t *testing.T, cameraURL string, onResume func()) string {
-	target, err := url.Parse(cameraURL)
-	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go func() {
-				defer client.Close()
-				camera, err := net.Dial("tcp", target.Host)
-				if err != nil {
-					return
-				}
-				defer camera.Close()
-				go forwardWithPause(client, camera, onResume)
-				_, _ = io.Copy(camera, client)
-			}()
-		}
-	}()
-	return strings.Replace(cameraURL, target.Host, listener.Addr().String(), 1)
+	return startCameraProxy(t, cameraURL, func(client, camera net.Conn) {
+		go func() {
+			_, _ = io.Copy(camera, client)
+			_ = camera.Close()
+		}()
+		forwardWithPause(client, camera, onResume)
+	})
 }
 
 // soleNodeControl is the view of a cluster's only capture node.
@@ -99,31 +85,27 @@ type soleNodeControl struct{ controlClient }
 func (soleNodeControl) HasSuccessor() bool { return false }
 
 func TestOrderlyStopKeepsTheFramesThatAreHeldAfterAPause(t *testing.T) {
-	t.Parallel()
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: proxyPauseDuration}
-	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{
-		ID: testCameraID, Main: stream, Sub: stream,
-		Behavior: simulator.Behavior{NoSenderReports: true, SessionStart: simulator.StartAtNextKeyframe},
-	}}})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	c := startTestCluster(t, cluster.PriorityNormal, cameraModel{})
-	var resumedAt atomicTime
-	c.updateCamera(func(camera *cluster.Camera) {
-		camera.Spec.MainURL = startPausingProxy(t, server.ListCameras()[0].MainURL, func() {
-			resumedAt.value.CompareAndSwap(0, int64(c.clock.Now()))
+	clocktest.Run(t, func(t *testing.T) {
+		source := startRTSPCamera(t, proxyPauseDuration,
+			simulator.Behavior{NoSenderReports: true, SessionStart: simulator.StartAtNextKeyframe})
+		c := startTestCluster(t, cluster.PriorityNormal, cameraModel{})
+		var resumedAt atomicTime
+		c.updateCamera(func(camera *cluster.Camera) {
+			camera.Spec.MainURL = startPausingProxy(t, source.MainURL, func() {
+				resumedAt.value.CompareAndSwap(0, int64(c.clock.Now()))
+			})
 		})
-	})
-	c.assignCamera("owner", "")
-	p := c.startRTSPPipeline("owner")
-	hasVideoAfterPause := func() bool {
-		return resumedAt.load() != 0 && p.segmenter.getReceivedUntil() > resumedAt.load().Add(-proxyPauseDuration/2)
-	}
-	waitUntil(t, "the camera has resumed", func() bool { return p.getProgress().IsHoldingFrames() || hasVideoAfterPause() })
+		c.assignCamera("owner", "")
+		p := c.startRTSPPipeline("owner")
+		hasVideoAfterPause := func() bool {
+			return resumedAt.load() != 0 && p.segmenter.getReceivedUntil() > resumedAt.load().Add(-proxyPauseDuration/2)
+		}
+		waitUntil(t, "the camera has resumed", func() bool { return p.getProgress().IsHoldingFrames() || hasVideoAfterPause() })
 
-	cameras := &supervisor{services: &services{control: soleNodeControl{}}, pipelines: map[string]*pipeline{testCameraID: p}}
-	waitUntil(t, "the node may stop", func() bool { return !cameras.shouldDelayStop() })
-	p.stop()
-	waitUntil(t, "the session has ended", func() bool { return !p.backlog.isReceiving.Load() })
-	require.True(t, hasVideoAfterPause())
+		cameras := &supervisor{services: &services{control: soleNodeControl{}}, pipelines: map[string]*pipeline{testCameraID: p}}
+		waitUntil(t, "the node may stop", func() bool { return !cameras.shouldDelayStop() })
+		p.stop()
+		waitUntil(t, "the session has ended", func() bool { return !p.backlog.isReceiving.Load() })
+		require.True(t, hasVideoAfterPause())
+	})
 }

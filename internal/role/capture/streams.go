@@ -25,7 +25,7 @@ type streamSource struct {
 func (s *services) buildClientOptions(source streamSource) rtsp.Options {
 	return rtsp.Options{
 		URL: source.url, Username: source.credentials.username, Password: source.credentials.password,
-		TLSFingerprint: source.tlsFingerprint, Clock: s.env.Clock,
+		TLSFingerprint: source.tlsFingerprint, Clock: s.env.Clock, DialSocket: s.dialSocket,
 	}
 }
 

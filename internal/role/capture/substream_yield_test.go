@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
@@ -30,8 +31,8 @@ func (d nodeDirectory) GetNode(name string) (cluster.Node, bool) {
 }
 
 // startSubstream runs the substream of camera on a node of its own, without the rest of the pipeline.
-func startSubstream(t *testing.T, name string, camera cluster.Camera) *pipeline {
-	env, control := nodetest.NewEnv(t, name, cluster.RoleCapture), &eventlogtest.Control{}
+func startSubstream(t *testing.T, network *nodetest.MemoryNetwork, name string, camera cluster.Camera) *pipeline {
+	env, control := network.NewEnv(t, name, cluster.RoleCapture), &eventlogtest.Control{}
 	eventEnv := env.GetEventEnvironment()
 	eventEnv.DataDir = t.TempDir()
 	events := publisher.New(eventEnv, control)
@@ -40,7 +41,7 @@ func startSubstream(t *testing.T, name string, camera cluster.Camera) *pipeline 
 		NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server,
 	}, control, events)
 	t.Cleanup(dispatcher.Close)
-	p := &pipeline{services: &services{env: env}, id: camera.ID}
+	p := &pipeline{services: &services{env: env, dialSocket: dialMemory}, id: camera.ID}
 	p.segmenter, p.backlog = newSegmenter(camera.ID, time.Second, nil), newBacklog(camera.ID, nil, &p.budget)
 	p.camera.Store(&camera)
 	p.useConfiguredCredentials()
@@ -52,26 +53,22 @@ func startSubstream(t *testing.T, name string, camera cluster.Camera) *pipeline 
 }
 
 func TestStandbyYieldsTheOnlySubstreamSessionToTheOwner(t *testing.T) {
-	t.Parallel()
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{
-		ID: testCameraID, Main: stream, Sub: stream, Behavior: simulator.Behavior{SingleSession: true},
-	}}})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	camera := cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby", Spec: cluster.CameraSpec{
-		SubURL: server.ListCameras()[0].SubURL, Detector: cluster.DetectorSynthetic,
-	}}
-	standby := startSubstream(t, "standby", camera)
-	waitUntil(t, "the standby has the session", standby.lane.Load().HasKeyframe)
-	owner := startSubstream(t, "owner", camera)
-	captureapi.GetCameraStatus.Handle(owner.env.Server, rpc.FromCapture,
-		(&supervisor{services: owner.services, pipelines: map[string]*pipeline{testCameraID: owner}}).getCameraStatus)
-	standby.control = nodeDirectory{nodes: map[string]cluster.Node{"owner": {Address: owner.env.Config.Advertise}}}
-	monitor := writerMonitor{services: standby.services}
-	waitUntil(t, "the owner has the session", func() bool {
-		monitor.pollWriter("owner", map[string]*pipeline{testCameraID: standby})
-		return owner.lane.Load().HasKeyframe()
+	clocktest.Run(t, func(t *testing.T) {
+		network, source := nodetest.NewMemoryNetwork(t), startRTSPCamera(t, shortGOP, simulator.Behavior{SingleSession: true})
+		camera := cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby", Spec: cluster.CameraSpec{
+			SubURL: source.SubURL, Detector: cluster.DetectorSynthetic,
+		}}
+		standby := startSubstream(t, network, "standby", camera)
+		waitUntil(t, "the standby has the session", standby.lane.Load().HasKeyframe)
+		owner := startSubstream(t, network, "owner", camera)
+		captureapi.GetCameraStatus.Handle(owner.env.Server, rpc.FromCapture,
+			(&supervisor{services: owner.services, pipelines: map[string]*pipeline{testCameraID: owner}}).getCameraStatus)
+		standby.control = nodeDirectory{nodes: map[string]cluster.Node{"owner": {Address: owner.env.Config.Advertise}}}
+		monitor := writerMonitor{services: standby.services}
+		waitUntil(t, "the owner has the session", func() bool {
+			monitor.pollWriter("owner", map[string]*pipeline{testCameraID: standby})
+			return owner.lane.Load().HasKeyframe()
+		})
 	})
 }
 
@@ -94,23 +91,21 @@ func TestStandbyRarelyYieldsToAnOwnerThatStaysRefused(t *testing.T) {
 }
 
 func TestStandbyOpensNoSessionOfEitherStreamDuringAYield(t *testing.T) {
-	t.Parallel()
-	stream := simulator.StreamConfig{BitrateMbps: 0.1, GOP: 200 * time.Millisecond}
-	server, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{ID: testCameraID, Main: stream, Sub: stream}}})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	standby := startSubstream(t, "standby", cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby",
-		Spec: cluster.CameraSpec{SubURL: server.ListCameras()[0].SubURL, Detector: cluster.DetectorSynthetic}})
-	start := time.Now()
-	standby.substreamYield.setOwnerRefused(true)
-	waitUntil(t, "the standby yields", func() bool {
-		err := standby.substreamError.Load()
-		return err != nil && errors.Is(*err, errSubstreamYielded)
+	clocktest.Run(t, func(t *testing.T) {
+		network, source := nodetest.NewMemoryNetwork(t), startRTSPCamera(t, shortGOP, simulator.Behavior{})
+		standby := startSubstream(t, network, "standby", cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby",
+			Spec: cluster.CameraSpec{SubURL: source.SubURL, Detector: cluster.DetectorSynthetic}})
+		start := time.Now()
+		standby.substreamYield.setOwnerRefused(true)
+		waitUntil(t, "the standby yields", func() bool {
+			err := standby.substreamError.Load()
+			return err != nil && errors.Is(*err, errSubstreamYielded)
+		})
+		client := rtsp.NewClient(standby.buildClientOptions(streamSource{url: source.MainURL}))
+		defer client.Close()
+		session, err := standby.dialCamera(t.Context(), client)
+		require.NoError(t, err)
+		session.Close()
+		require.GreaterOrEqual(t, time.Since(start), 2*yieldDuration, "the wait before the yield, and the yield")
 	})
-	client := rtsp.NewClient(standby.buildClientOptions(streamSource{url: server.ListCameras()[0].MainURL}))
-	defer client.Close()
-	session, err := standby.dialCamera(t.Context(), client)
-	require.NoError(t, err)
-	session.Close()
-	require.GreaterOrEqual(t, time.Since(start), 2*yieldDuration, "the wait before the yield, and the yield")
 }

@@ -56,8 +56,8 @@ type Options struct {
 	// IsWatched, unless nil, reports whether every frame is urgent, because somebody watches the stream live.
 	IsWatched func() bool
 
-	// dialSocket replaces dialTCP in tests on a virtual clock.
-	dialSocket func(ctx context.Context, address string) (socket, error)
+	// DialSocket replaces dialTCP in tests on a virtual clock.
+	DialSocket func(ctx context.Context, address string) (Socket, error)
 }
 
 // Client connects to one stream repeatedly. Its methods and those of

@@ -63,7 +63,7 @@ func TestHandshakeErrorsNameTheFix(t *testing.T) {
 			},
 			"use rtsp://HOST": {URL: "camera/stream"},
 		} {
-			options.dialSocket = dialMemory
+			options.DialSocket = dialMemory
 			_, err := Probe(t.Context(), options)
 			require.ErrorContains(t, err, expected)
 		}

@@ -24,7 +24,7 @@ const (
 
 // connection sends requests to a camera and splits what it receives into messages.
 type connection struct {
-	socket        socket
+	socket        Socket
 	conn          net.Conn // socket, or TLS over it
 	authenticator authenticator
 	sessionID     string

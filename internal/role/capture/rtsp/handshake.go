@@ -63,10 +63,10 @@ func negotiateStream(ctx context.Context, options Options) (*negotiation, error)
 // negotiateWithHost returns either a result, the location of a redirect, or an error.
 func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, options Options) (*negotiation,
 	string, error) {
-	if options.dialSocket == nil {
-		options.dialSocket = dialTCP
+	if options.DialSocket == nil {
+		options.DialSocket = dialTCP
 	}
-	socket, err := options.dialSocket(ctx, getAddress(target))
+	socket, err := options.DialSocket(ctx, getAddress(target))
 	if err != nil {
 		return nil, "", err
 	}

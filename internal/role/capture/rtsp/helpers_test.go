@@ -74,32 +74,8 @@ func runInVirtualTime[Case any](t *testing.T, cases map[string]Case, run func(*t
 	})
 }
 
-// memorySocket is a socket on an in-memory connection.
-type memorySocket struct {
-	*memorynet.Conn
-	nonBlocking, wakeupsSuppressed bool
-}
-
-func dialMemory(ctx context.Context, address string) (socket, error) {
-	conn, err := memorynet.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return &memorySocket{Conn: conn.(*memorynet.Conn)}, nil
-}
-
-func (s *memorySocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
-
-func (s *memorySocket) suppressWakeups(suppressed bool) { s.wakeupsSuppressed = suppressed }
-
-func (s *memorySocket) Read(destination []byte) (int, error) {
-	switch {
-	case s.nonBlocking:
-		return s.ReadBuffered(destination)
-	case s.wakeupsSuppressed:
-		panic("blocking read while wakeups are suppressed")
-	}
-	return s.Conn.Read(destination)
+func dialMemory(ctx context.Context, address string) (Socket, error) {
+	return memorynet.DialSocket(ctx, address)
 }
 
 // receiveUntilCanceled redials as a capture node does until handler returns context.Canceled. It appends
@@ -129,7 +105,7 @@ func receiveUntilCanceled(ctx context.Context, client *Client, failures *[]error
 func startCamera(t testing.TB, stream simulator.StreamConfig, behavior simulator.Behavior) (*simulator.Simulator,
 	Options) {
 	server, options := serveCamera(t, memorynet.Listen(), stream, behavior)
-	options.dialSocket = dialMemory
+	options.DialSocket = dialMemory
 	return server, options
 }
 

@@ -16,7 +16,7 @@ type processPause struct {
 }
 
 type pausingSocket struct {
-	socket
+	Socket
 	pause     processPause
 	readCount int
 }
@@ -28,7 +28,7 @@ func (s *pausingSocket) Read(destination []byte) (int, error) {
 		defer time.Sleep(s.pause.after)
 	}
 	// As in TCP slow start, a read finds only a part of the backlog.
-	return s.socket.Read(destination[:min(len(destination), blockingReadSize/2)])
+	return s.Socket.Read(destination[:min(len(destination), blockingReadSize/2)])
 }
 
 func TestProcessPauseDoesNotShiftOpeningBacklog(t *testing.T) {
@@ -43,9 +43,9 @@ func TestProcessPauseDoesNotShiftOpeningBacklog(t *testing.T) {
 	runInVirtualTime(t, pauses, func(t *testing.T, pause processPause) {
 		camera := clockCases["opening_backlog"]
 		_, options := startCamera(t, camera.stream, camera.behavior)
-		options.dialSocket = func(ctx context.Context, address string) (socket, error) {
+		options.DialSocket = func(ctx context.Context, address string) (Socket, error) {
 			dialed, err := dialMemory(ctx, address)
-			return &pausingSocket{socket: dialed, pause: pause}, err
+			return &pausingSocket{Socket: dialed, pause: pause}, err
 		}
 		result := recordCamera(t, options, time.Second, func() {})
 		require.Empty(t, result.failures)

@@ -95,7 +95,7 @@ func (r *receiver) receiveOnce() (err error) {
 		waited = r.schedule.getSleepDuration(r.pipeline.clock.Now(), r.pipeline.recentTimes)
 	}
 	r.publishProgress(waited)
-	r.socket.suppressWakeups(waited > 0)
+	r.socket.SuppressWakeups(waited > 0)
 	if waited > 0 {
 		time.Sleep(waited)
 		err = r.receiveBatch()
@@ -130,7 +130,7 @@ func (r *receiver) receiveNext() (waited time.Duration, err error) {
 		r.readDeadline = start.Add(2 * idleCheckInterval)
 		_ = r.socket.SetReadDeadline(r.readDeadline)
 	}
-	r.socket.setNonBlocking(false)
+	r.socket.SetNonBlocking(false)
 	drained, err := r.readSocket(blockingReadSize)
 	if err == nil {
 		_, err = r.processMessages(true)
@@ -143,7 +143,7 @@ func (r *receiver) receiveNext() (waited time.Duration, err error) {
 
 // receiveBatch drains the socket through a pooled buffer that it does not keep.
 func (r *receiver) receiveBatch() (err error) {
-	r.socket.setNonBlocking(true)
+	r.socket.SetNonBlocking(true)
 	r.schedule.batchSize = 0
 	for drained := false; !drained && err == nil && r.pipeline.handlerErr == nil && r.schedule.batchSize < maxBatchSize; {
 		if drained, err = r.readSocket(batchReadSize); err == nil {
@@ -158,7 +158,7 @@ func (r *receiver) receiveBatch() (err error) {
 // pollVideo reports without blocking whether a video packet is waiting. It keeps the session alive.
 func (r *receiver) pollVideo() (found bool, err error) {
 	const maxReadCount = 16
-	r.socket.setNonBlocking(true)
+	r.socket.SetNonBlocking(true)
 	found, err = r.processMessages(false)
 	for readCount, drained := 0, false; !found && !drained && err == nil && readCount < maxReadCount; readCount++ {
 		if drained, err = r.readSocket(blockingReadSize); err == nil {

@@ -43,7 +43,7 @@ func recordScript(t *testing.T, camera *scriptedCamera, listener net.Listener, o
 			index := int(binary.BigEndian.Uint32(frame.Data[len(frame.Data)-4:]))
 			require.True(t, index >= next && index < 2*endIndex, "frame %d follows %d", index, next-1)
 			require.Equal(t, index > next && next > 0, lossBefore != "", "loss before frame %d", index)
-			if index == next && next > 0 && options.dialSocket != nil {
+			if index == next && next > 0 && options.DialSocket != nil {
 				require.InDelta(t, scriptedFrameInterval, frame.Time.Sub(previous.Time), float64(scriptedFrameInterval/2),
 					"frame %d", index)
 			}
@@ -56,7 +56,7 @@ func recordScript(t *testing.T, camera *scriptedCamera, listener net.Listener, o
 			}
 			return nil
 		}))
-	if options.dialSocket != nil { // A busy host can delay a real socket's handshake past its timeout.
+	if options.DialSocket != nil { // A busy host can delay a real socket's handshake past its timeout.
 		require.Equal(t, camera.describeDelay > 0, len(failures) > 0, "%v", failures)
 	}
 	require.EqualValues(t, 1, camera.sessionCount.Load())
@@ -114,7 +114,7 @@ func newScriptedCameras() map[string]*scriptedCamera {
 func TestScriptedCamerasLoseNoFrame(t *testing.T) {
 	runConcurrently(t, readModes, func(t *testing.T, setMode func(*Options)) {
 		runInVirtualTime(t, newScriptedCameras(), func(t *testing.T, camera *scriptedCamera) {
-			options := Options{dialSocket: dialMemory}
+			options := Options{DialSocket: dialMemory}
 			setMode(&options)
 			require.Empty(t, recordScript(t, camera, memorynet.Listen(), options, 550))
 		})
@@ -129,7 +129,7 @@ func TestH265IntraRefreshIsRecordedFromItsFirstRepeatedParameterSets(t *testing.
 			}
 			return append(units, buildSlice(index, 0x02, 1))
 		}}
-		options := Options{dialSocket: dialMemory, IsRecording: true}
+		options := Options{DialSocket: dialMemory, IsRecording: true}
 		setMode(&options)
 		require.Empty(t, recordScript(t, camera, memorynet.Listen(), options, 550))
 	})
@@ -143,7 +143,7 @@ func TestRequestsOfTheCameraAreAnsweredAndLossesAroundASourceChangeListed(t *tes
 		}
 	})}
 	runInVirtualTime(t, map[string]*scriptedCamera{"camera": camera}, func(t *testing.T, camera *scriptedCamera) {
-		missing := recordScript(t, camera, memorynet.Listen(), Options{dialSocket: dialMemory}, 150)
+		missing := recordScript(t, camera, memorynet.Listen(), Options{DialSocket: dialMemory}, 150)
 		require.Equal(t, []int{40, 41, 42, 43, 44, 45, 46, 47, 48, 49}, missing)
 		require.EqualValues(t, 3, camera.answerCount.Load())
 	})

@@ -14,13 +14,13 @@ import (
 // the receive buffer to hold this many bytes.
 const batchLowWatermark = 512 << 10
 
-// socket is a connection whose reads can be made non-blocking, also underneath TLS.
-type socket interface {
+// Socket is a connection whose reads can be made non-blocking, also underneath TLS.
+type Socket interface {
 	net.Conn
-	// setNonBlocking makes Read return os.ErrDeadlineExceeded at once when there is no data.
-	setNonBlocking(nonBlocking bool)
-	// suppressWakeups keeps arriving data from waking the process. Reads must then be non-blocking.
-	suppressWakeups(suppressed bool)
+	// SetNonBlocking makes Read return os.ErrDeadlineExceeded at once when there is no data.
+	SetNonBlocking(nonBlocking bool)
+	// SuppressWakeups keeps arriving data from waking the process. Reads must then be non-blocking.
+	SuppressWakeups(suppressed bool)
 }
 
 type tcpSocket struct {
@@ -36,7 +36,7 @@ type tcpSocket struct {
 	readErr     error
 }
 
-func dialTCP(ctx context.Context, address string) (socket, error) {
+func dialTCP(ctx context.Context, address string) (Socket, error) {
 	dialer := net.Dialer{KeepAlive: -1} // The watchdog notices a dead peer much sooner.
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -53,7 +53,7 @@ func dialTCP(ctx context.Context, address string) (socket, error) {
 	return s, nil
 }
 
-func (s *tcpSocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
+func (s *tcpSocket) SetNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
 
 func (s *tcpSocket) Read(destination []byte) (int, error) {
 	if !s.nonBlocking {
@@ -76,8 +76,8 @@ func (s *tcpSocket) Read(destination []byte) (int, error) {
 	}
 }
 
-// suppressWakeups raises or restores SO_RCVLOWAT. Only Linux still returns fewer bytes to a non-blocking read.
-func (s *tcpSocket) suppressWakeups(suppressed bool) {
+// SuppressWakeups raises or restores SO_RCVLOWAT. Only Linux still returns fewer bytes to a non-blocking read.
+func (s *tcpSocket) SuppressWakeups(suppressed bool) {
 	if suppressed == s.wakeupsSuppressed || runtime.GOOS != "linux" {
 		return
 	}

@@ -54,7 +54,7 @@ func connectSockets(t *testing.T) (client *tcpSocket, server *net.TCPConn) {
 }
 
 // pollSocket returns the first result of a non-blocking read other than "no data".
-func pollSocket(t *testing.T, client socket) (data string, err error) {
+func pollSocket(t *testing.T, client Socket) (data string, err error) {
 	buffer, count := make([]byte, 16), 0
 	require.Eventually(t, func() bool {
 		count, err = client.Read(buffer)
@@ -66,8 +66,8 @@ func pollSocket(t *testing.T, client socket) (data string, err error) {
 func TestNonBlockingReadIgnoresLowWatermarkAndDeadline(t *testing.T) {
 	for expected, lingerSeconds := range map[error]int{io.EOF: -1, syscall.ECONNRESET: 0} {
 		client, server := connectSockets(t)
-		client.setNonBlocking(true)
-		client.suppressWakeups(true)
+		client.SetNonBlocking(true)
+		client.SuppressWakeups(true)
 		_, err := client.Read(make([]byte, 1))
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
@@ -91,7 +91,7 @@ func TestSuppressWakeupsSetsAndRestoresLowWatermark(t *testing.T) {
 		if suppressed && runtime.GOOS == "linux" {
 			expected = batchLowWatermark
 		}
-		client.suppressWakeups(suppressed)
+		client.SuppressWakeups(suppressed)
 		var actual int
 		var err error
 		require.NoError(t, client.raw.Control(func(descriptor uintptr) {

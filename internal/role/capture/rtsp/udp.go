@@ -29,7 +29,7 @@ const (
 // udpSocket presents a session over UDP as an interleaved one, on channels 0 and 1. It accepts datagrams from
 // the camera's address only. It is for cameras that refuse TCP, and costs several times as much CPU.
 type udpSocket struct {
-	socket   // the RTSP connection
+	Socket   // the RTSP connection
 	ports    [2]*net.UDPConn
 	camera   netip.AddrPort // of its RTCP port
 	messages chan []byte
@@ -43,15 +43,15 @@ type udpSocket struct {
 }
 
 // listenUDP binds an even port and the next one on the address of control.
-func listenUDP(control socket) (*udpSocket, error) {
+func listenUDP(control Socket) (*udpSocket, error) {
 	local, isTCP := control.LocalAddr().(*net.TCPAddr)
 	if !isTCP {
 		return nil, errors.New("UDP needs an RTSP connection over TCP")
 	}
-	s := &udpSocket{socket: control, messages: make(chan []byte, udpQueueLength), closed: make(chan struct{})}
+	s := &udpSocket{Socket: control, messages: make(chan []byte, udpQueueLength), closed: make(chan struct{})}
 	s.close = sync.OnceValue(func() error {
 		close(s.closed)
-		return errors.Join(s.socket.Close(), s.ports[0].Close(), s.ports[1].Close())
+		return errors.Join(s.Socket.Close(), s.ports[0].Close(), s.ports[1].Close())
 	})
 	var err error
 	for range maxBindAttempts {
@@ -79,7 +79,7 @@ func (s *udpSocket) startReaders(cameraPort int, unread []byte) {
 	s.camera = netip.AddrPortFrom(address, uint16(cameraPort+udpControlOffset))
 	// An empty datagram opens a firewall in between.
 	_, _ = s.ports[0].WriteToUDPAddrPort(nil, netip.AddrPortFrom(address, uint16(cameraPort)))
-	control := connection{socket: s.socket, conn: s.socket, hasResponse: true, unread: bytes.Clone(unread)}
+	control := connection{socket: s.Socket, conn: s.Socket, hasResponse: true, unread: bytes.Clone(unread)}
 	s.readers.Go(func() { s.readMessages(&control) })
 	s.readers.Go(func() { s.readDatagrams(0) })
 	s.readers.Go(func() { s.readDatagrams(udpControlOffset) })
@@ -130,8 +130,8 @@ func (s *udpSocket) readDatagrams(channel byte) {
 	}
 }
 
-func (s *udpSocket) setNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
-func (s *udpSocket) suppressWakeups(bool)            {}
+func (s *udpSocket) SetNonBlocking(nonBlocking bool) { s.nonBlocking = nonBlocking }
+func (s *udpSocket) SuppressWakeups(bool)            {}
 
 func (s *udpSocket) SetReadDeadline(deadline time.Time) error {
 	s.readDeadline = deadline
@@ -179,7 +179,7 @@ func (s *udpSocket) waitForMessage() ([]byte, error) {
 // Write sends an interleaved packet, which is a receiver report, as a datagram.
 func (s *udpSocket) Write(data []byte) (int, error) {
 	if data[0] != interleavedMagic {
-		return s.socket.Write(data)
+		return s.Socket.Write(data)
 	}
 	_, _ = s.ports[udpControlOffset].WriteToUDPAddrPort(data[interleavedHeaderSize:], s.camera) // Any may be lost.
 	return len(data), nil
