@@ -3,11 +3,17 @@ package control
 import (
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
-// duplicateWarningPeriod is how long the status names a refused process after its last heartbeat.
-const duplicateWarningPeriod = time.Minute
+const (
+	// duplicateWarningPeriod is how long the status names a refused process after its last heartbeat.
+	duplicateWarningPeriod = time.Minute
+	// addressReservationPeriod lets a running node reach a new leader. It ends early enough for a record node with a new
+	// address to take part in the choice of the clock at a cold start.
+	addressReservationPeriod = coldStartGracePeriod / 2
+)
 
 // duplicateState tells a restart of a node from a second process with its name, as on a cloned machine.
 type duplicateState struct {
@@ -41,6 +47,27 @@ func (h *nodeHealth) checkDuplicate(heartbeat *controlclient.Heartbeat) *control
 		state.replacedIncarnation, state.replacedAt = h.incarnation, time.Now()
 	}
 	return nil
+}
+
+// admitHeartbeat records heartbeat unless its name is reserved. stored is the node with that name in the control state.
+func (m *monitor) admitHeartbeat(heartbeat *controlclient.Heartbeat, stored cluster.Node) controlclient.HeartbeatReply {
+	if m.isNameReserved(heartbeat, stored) {
+		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable}
+	}
+	return m.recordHeartbeat(heartbeat)
+}
+
+// isNameReserved reports whether heartbeat must wait for the process at stored.Address.
+// A new leader has heard from no process, so checkDuplicate alone would give the name to the first one.
+func (m *monitor) isNameReserved(heartbeat *controlclient.Heartbeat, stored cluster.Node) bool {
+	if heartbeat.Registration == nil || heartbeat.Name == m.leaderName || stored.Address == "" ||
+		stored.Address == heartbeat.Registration.Address || stored.DownSince != 0 || stored.IsAbsentSinceRestore {
+		return false
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	health := m.nodes[heartbeat.Name]
+	return (health == nil || health.registration == nil) && time.Since(m.resumedAt) < addressReservationPeriod
 }
 
 func addDuplicateWarning(status *statusBuilder, name string, health *nodeHealth) {

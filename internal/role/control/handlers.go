@@ -71,7 +71,7 @@ func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.He
 			s.manager.DeleteStopToken(heartbeat.Name)
 		}
 		s.metrics.heartbeats.Inc()
-		reply := leader.monitor.recordHeartbeat(&heartbeat)
+		reply := leader.monitor.admitHeartbeat(&heartbeat, leader.replica.getNode(heartbeat.Name))
 		reply.Generation = generation
 		return reply, nil
 	}
