@@ -9,5 +9,6 @@ was refused halfway, unless the machine was drained before.
 
 **Cost.** In that last case each removed node needs an `undrain` by its name. **Test:** `TestDrainAndUndrainOfAMachineOmitItsRemovedRole`.
 
-The control tester, a model, found that `undrain MACHINE` then no longer reverted a refused decommission of a drained machine, although the error said so. The two states look alike, so the error now names the nodes to undrain.
-That text has no test.
+The control tester, a model, found that `undrain MACHINE` then no longer reverted a refused decommission of a drained machine, although the error said so. The two states look alike, so `undrain` cannot decide. Instead, a command that gets 409
+at one node of a machine gives the nodes before it their earlier states. After any other error, or if that fails, it names the nodes to undrain. The tester's script passes with and without the drain.
+**Test:** `TestRefusedDecommissionOfAMachineLeavesItsNodesInTheirStates`.

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -83,14 +85,10 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, selectCh
 			printNote("%s stays removed. `faircam undrain %s` takes it back.", node.Name, node.Name)
 		}
 	}
-	var changedNames []string
-	for _, node := range nodes {
-		if err := begin(ctx, node.Name); err != nil && len(changedNames) > 0 {
-			return fmt.Errorf("%w; the nodes %v were changed, which `faircam undrain NODE` reverts for each", err, changedNames)
-		} else if err != nil {
-			return err
+	for index, node := range nodes {
+		if err := begin(ctx, node.Name); err != nil {
+			return revertRefusedTransition(ctx, s, nodes[:index], err)
 		}
-		changedNames = append(changedNames, node.Name)
 	}
 	if t.NoWait {
 		outcome, isDone = "changing its state; see `faircam status`", func(api.Node) bool { return true }
@@ -111,6 +109,26 @@ func (t *NodeTransition) runTransition(ctx context.Context, s *Session, selectCh
 		outcome = "removed. Its gateway is down, and may have the only copy of its last audit entries" + advice
 	}
 	return s.printResult(found, "%s is %s.", t.Target, outcome)
+}
+
+// revertRefusedTransition returns cause, the error at one node of a machine. If that is a refusal, the nodes that were
+// active or draining before the command first get that state again. changed has their earlier states.
+func revertRefusedTransition(ctx context.Context, s *Session, changed []api.Node, cause error) error {
+	problem, isProblem := errors.AsType[*api.Problem](cause)
+	isRefusal := isProblem && problem.Status == http.StatusConflict
+	var remainingNames []string
+	for _, node := range changed {
+		if node.State != nodeActive && node.State != nodeDraining {
+			continue
+		}
+		if !isRefusal || s.UndrainNode(ctx, node.Name) != nil || node.State == nodeDraining && s.DrainNode(ctx, node.Name) != nil {
+			remainingNames = append(remainingNames, node.Name)
+		}
+	}
+	if len(remainingNames) > 0 {
+		return fmt.Errorf("%w; the nodes %v were changed, which `faircam undrain NODE` reverts for each", cause, remainingNames)
+	}
+	return cause
 }
 
 // omitRemovedRoles returns a machine's nodes without the removed ones, if the machine is in use without them. Otherwise an
