@@ -9,3 +9,7 @@ new machine gave the user `faircam` another ID.
 recursive change was rejected, because `--disk` can name a directory with other users' files.
 
 **Cost.** One pass over the files of a reused disk. **Tests:** `TestReusedDiskGetsTheNewUserID` and `TestNewDiskOfRootGoesToTheServiceUser`, which need root.
+
+**A kept configuration.** A fixer, a model, noticed that a `join` that finds a configuration transferred only the data directory. On real processes, with `/etc/faircam` copied to a machine with another user ID,
+the record node stayed down. Such a join now transfers each configured disk that has a lock file. It leaves a missing disk and an empty mount point alone, and a failure is only a message, since
+a node runs with a failed disk. **Test:** `TestDisksOfAKeptConfigurationGetTheNewUserID`, which needs root.

@@ -49,6 +49,16 @@ func (c nodeConfig) getValue(flag string) string {
 	return text
 }
 
+// listValues returns the items of a repeatable flag, which a file has as a list or as comma-separated text.
+func (c nodeConfig) listValues(flag string) []string {
+	items, _ := c[flag].([]any)
+	values := kong.SplitEscaped(c.getValue(flag), ',')
+	for _, item := range items {
+		values = append(values, fmt.Sprint(item))
+	}
+	return values
+}
+
 func (c nodeConfig) encode() ([]byte, error) {
 	data, err := yaml.Marshal(map[string]any(c))
 	return append([]byte(configHeader), data...), err

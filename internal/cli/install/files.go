@@ -115,6 +115,9 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 			return err
 		}
 		installed, _ := loadNodeConfig(configPath) // replaceValues has read it
+		if o.isSystem() {
+			transferInstalledDisks(installed, owner)
+		}
 		return errors.Join(o.createNodeDirectories(owner, installed.getValue("data-dir")),
 			writeConfigFile(configPath, content, owner))
 	}
@@ -125,6 +128,19 @@ func (o *MachineOptions) writeNodeFiles(role cluster.Role, membership enrollment
 		return err
 	}
 	return writeConfigFile(configPath, content, owner)
+}
+
+// transferInstalledDisks gives owner the disks of a kept configuration. A disk without a lock file may be an empty mount
+// point, and stays as it is. A failure is no error, because a node runs with a failed disk.
+func transferInstalledDisks(installed nodeConfig, owner account) {
+	for _, disk := range installed.listValues("disk") {
+		if !node.HasLockFile(disk) {
+			continue
+		}
+		if err := node.TransferDirectory(disk, owner.userID, owner.groupID); err != nil {
+			fmt.Fprintf(os.Stderr, "The disk %s cannot be given to the user %q: %v\n", disk, serviceUser, err)
+		}
+	}
 }
 
 func (o *MachineOptions) createNodeDirectories(owner account, dataDirectory string, disks ...string) error {

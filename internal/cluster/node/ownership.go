@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"os/user"
+	"path/filepath"
 	"strconv"
 	"syscall"
 )
@@ -25,6 +26,12 @@ func LookupAccount(userName string) (userID, groupID int, err error) {
 
 // GetOwnerID returns the user ID of a file's owner.
 func GetOwnerID(info fs.FileInfo) int { return int(info.Sys().(*syscall.Stat_t).Uid) }
+
+// HasLockFile reports whether a node has used a disk or data directory.
+func HasLockFile(directory string) bool {
+	_, err := os.Lstat(filepath.Join(directory, lockFileName))
+	return err == nil
+}
 
 // TransferDirectory gives userID a disk or data directory, with the files that a node has written there under another
 // user ID, as on another machine. The owner of the lock file identifies those files, and other users' files stay.

@@ -1,0 +1,37 @@
+package install
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster/node"
+)
+
+func TestDisksOfAKeptConfigurationGetTheNewUserID(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("chown needs root")
+	}
+	const newID = 903
+	for _, format := range []string{"disk: [%s, %s, %s]", "disk: %s,%s,%s"} {
+		missing, unmounted, used := filepath.Join(t.TempDir(), "missing"), t.TempDir(), t.TempDir()
+		lock, err := node.LockDirectory(used)
+		require.NoError(t, err)
+		require.NoError(t, lock.Close())
+		configPath := filepath.Join(t.TempDir(), "record.yaml")
+		require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, format, missing, unmounted, used), 0o600))
+		installed, err := loadNodeConfig(configPath)
+		require.NoError(t, err)
+
+		transferInstalledDisks(installed, account{newID, newID})
+		require.NoDirExists(t, missing)
+		for path, expected := range map[string]int{unmounted: 0, used: newID, lock.Name(): newID} {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			require.Equal(t, expected, node.GetOwnerID(info), path)
+		}
+	}
+}
