@@ -22,3 +22,7 @@ History 9, J23 and J33, from the audits and the history tester, all models.
 - **Cost:** those 503s, also after the loss of control with most record nodes; up to 20 reads a second at the leader for each gateway, which limits a
   sequential client to that rate; and three calls a second for each gateway without a leader.
 - **Tests:** those of `role/gateway/view_test.go`.
+
+**Two record machines.** The history tester, a model, saw an isolated gateway omit alerts that another had listed. On real processes, one of two machines with all roles was cut off for 25 s. Its gateway listed
+all 23 earlier alerts and omitted 24, each raised after the cut, and the other side omitted 12 of its. None of them was stored, which needs both machines, and every gateway listed all after the heal. The isolated side
+cannot tell the cut from a failure of the other machines, in which its list is right; that is `cut-off-gateway-lists`. Nothing was changed.
