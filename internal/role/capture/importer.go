@@ -111,6 +111,7 @@ func (i *importer) importBacklog(b *backlog) {
 			lastOffer = time.Now()
 		case <-i.ctx.Done():
 			b.moveAllToSpool()
+			i.publishDroppedVideo(b)
 			return
 		}
 	}

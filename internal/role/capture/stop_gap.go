@@ -1,0 +1,33 @@
+package capture
+
+import (
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// publishDroppedVideo runs at the exit of the process, and explains the gaps of the segments that the spool has refused.
+// It omits those that a record node or another capture node may have.
+func (s *services) publishDroppedVideo(b *backlog) {
+	var dropped []clock.Interval
+	var videoEnd clock.Time
+	b.findSegment(0, func(held *heldSegment) bool {
+		mayHaveCopy := held.file.exists() || len(held.writes) > 0 || held.isRing || held.isAfterFence || held.isRedundant
+		if held.state == stateOffered && !mayHaveCopy && !held.isUnsynchronized {
+			dropped = append(dropped, held.Interval())
+		}
+		videoEnd = max(videoEnd, held.End)
+		return false
+	})
+	name := s.env.Config.Name
+	for _, interval := range clock.MergeIntervals(dropped) {
+		s.publisher.Publish(newGapEvent(b.camera, interval.Start, cluster.Gap{
+			Cause: cluster.CauseStorageUnavailable, End: interval.End, Node: name,
+			Message: "capture node " + name + " stopped with video that neither two record nodes nor the spool accepted",
+		}))
+	}
+	// A cause applies until the next one, so the time for which the node is down needs its own.
+	if gaps := b.gaps.Load(); gaps != nil && len(dropped) > 0 {
+		gaps.setCause(cluster.Gap{Cause: cluster.CauseCaptureFailover, Node: name}, videoEnd, s.env.Clock.Now())
+		gaps.publishCause()
+	}
+}
