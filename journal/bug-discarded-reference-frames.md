@@ -73,5 +73,9 @@ so only a decoder could satisfy both tests. It was not kept. `TestPauseOfAnyLeng
 **An orderly stop lost the held frames.** A node with a successor already waited for the keyframe. One without closed its sessions at once. After SIGTERM, it now keeps recording while any frames are held,
 within the stop's 75 s: `TestOrderlyStopKeepsTheFramesThatAreHeldAfterAPause`. A first version ended the other cameras' sessions at once, which added the wait to their gap. The move of a camera that allows one session still ends the hold.
 
+**Several cameras that keep pausing** leave no instant without held frames, as a tester, a model, showed: `TestCamerasThatKeepPausingCanBeStoppedTogetherWithoutALoss` is expected to fail. An attempt let a
+pause that a keyframe had proved decide later jumps by default. That test then passed, but `TestDiscardAfterAPauseIsAGap` and `TestDiscardInTheLastGOPOfASessionThatHasPausedIsAGap` failed with undecodable
+video and no gap. Closing each camera at its keyframe was not tried: its gap would then last until the slowest camera's keyframe, also where today's wait loses nothing.
+
 **A disconnection during the hold, and the state `offline`,** cannot be fixed from headers and timestamps. A pause and a discard are the same input until the keyframe, and after a disconnection it never comes.
 Keeping the frames lists undecodable video after a discard, and any other state hides that discard's open gap for a GOP. The camera's message now says that its video is held.

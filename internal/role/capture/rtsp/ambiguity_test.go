@@ -142,6 +142,28 @@ func TestPauseInTheLastGOPOfASessionCostsNoFrame(t *testing.T) {
 	})
 }
 
+// An orderly stop ends all sessions at once. Two cameras pause in every GOP, and their keyframes are phaseOffset apart.
+func TestCamerasThatKeepPausingCanBeStoppedTogetherWithoutALoss(t *testing.T) {
+	frames := encodeFrames(t, mediatest.H264)
+	for index := encodedGOPLength + 5; index < len(frames); index += encodedGOPLength {
+		frames = delayFrames(frames, index, 16)
+	}
+	isIntact := func(frameCount int) bool { return len(feedEncodedFrames(frames[:frameCount], 1).losses) == frameCount }
+	const phaseOffset = encodedGOPLength / 2
+	var canStopOne, canStopBoth bool
+	for frameCount := 4 * encodedGOPLength; frameCount < 5*encodedGOPLength; frameCount++ {
+		canStopOne = canStopOne || isIntact(frameCount)
+		canStopBoth = canStopBoth || isIntact(frameCount) && isIntact(frameCount+phaseOffset)
+	}
+	require.True(t, canStopOne)
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { require.True(t, canStopBoth) })
+}
+
+func TestDiscardInTheLastGOPOfASessionThatHasPausedIsAGap(t *testing.T) {
+	frames := delayFrames(encodeFrames(t, mediatest.H264), 30, 16)
+	require.Len(t, feedEncodedFrames(slices.Concat(frames[:77], frames[93:98]), 1).losses, 77)
+}
+
 func TestPauseDelaysRecordingByLessThanTheLagLimit(t *testing.T) {
 	const maxLagFrameCount = 5 * 25
 	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=18:size=128x72", mediatest.H264+" -g 250"))
