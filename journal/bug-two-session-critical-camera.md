@@ -30,5 +30,14 @@ A node now remembers that it has had both streams at once, which excludes a limi
 A standby that yields reports no delay until it has reconnected. If another client takes one of a camera's two sessions, the owner's substream can again keep the last one from its main stream.
 Tests: `TestOwnerKeepsTheSubstreamOfACameraThatHasServedBothStreams`, `TestStandbyKeepsTheMainStreamOfACameraThatHasServedThreeSessions` and `TestStandbyThatYieldsItsMainStreamIsNotReportedLate`.
 
-**Open (`one-stream-refused`).** A camera that has never served both streams gives the same answers under a total limit as under one per stream. Without the owner's yield,
-`TestOwnerYieldsTheLastSessionToItsMainStream` fails: such a camera is never recorded. `TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart` is expected to fail.
+**Regression: that memory never ended.** Found by the late tester, a model. After a reboot of cameras of which another client took a session, 7 of 16 stayed unrecorded with only
+their substream open. The memory now belongs to the session that it protects: a new or resumed substream session, or a standby's new main session, has none. In the same run all 16 recorded
+within 30 s, and the two cases above, in which the working session continues, still lost no alert and had no gap. The cost is that a camera which refuses one stream after a reboot has the interruptions of
+`one-stream-refused`. Tests: `TestOwnerYieldsASubstreamSessionThatNeverRanBesideItsMainStream` and `TestStandbyYieldsAMainSessionThatNeverRanBesideASubstream`.
+
+**Open (`substream-takes-last-session`).** If one session ends alone and another client takes it, the camera answers 453 exactly as under a limit for that stream, so closing the other
+session brings back the first regression.
+
+**Open (`one-stream-refused`).** A camera that has not served both streams gives the same answers under a total limit as under one per stream. Without the owner's yield,
+`TestOwnerYieldsTheLastSessionToItsMainStream` fails: such a camera is never recorded. `TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart` and
+`TestStandbyKeepsTheMainStreamOfACameraThatRefusesItsSubstreamFromTheStart` are expected to fail.

@@ -187,6 +187,9 @@ func (p *pipeline) receiveFrame(ctx context.Context, frame receivedFrame, lossBe
 	now := p.env.Clock.Now()
 	p.lastArrival.store(now)
 	p.frameInterval.Store(int64(frame.usualInterval))
+	if p.mainSession.Swap(frame.session) != frame.session {
+		p.hasHadThirdSession.Store(false)
+	}
 	if p.contract.shouldDropFrame(frame.Frame, p.isDiskSpaceShort.Load()) {
 		if p.streamingSince.load() != 0 {
 			measuredMbps, _ := p.contract.getState()

@@ -65,9 +65,13 @@ type pipeline struct {
 	hasReachedCamera  atomic.Bool    // the last refusal came over an established connection
 	lastArrival       atomicTime     // of a main-stream frame
 	frameInterval     atomic.Int64   // its usual distance from the next, in nanoseconds
-	// hasHadBothStreams is set once this node has received both streams at once, and hasHadThirdSession if the owner
-	// recorded meanwhile. A refusal is then not explained by a limit of one or two sessions in total.
+	// hasHadBothStreams is set once the current substream session has run beside a main session. hasHadThirdSession is set
+	// once a standby's current main session has run beside a substream session while the owner recorded. That session then
+	// has not taken the one that the camera refuses.
 	hasHadBothStreams, hasHadThirdSession atomic.Bool
+	// substreamFirstArrival and mainSession identify those two sessions. A resumed substream session counts as a new one.
+	substreamFirstArrival atomicTime
+	mainSession           atomic.Pointer[rtspSession]
 	// ownerLacksOnlyMain is true on a standby while the camera refuses the owner's main stream but not its substream.
 	ownerLacksOnlyMain atomic.Bool
 	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.

@@ -68,16 +68,21 @@ func (p *pipeline) getSubstreamFailure() error {
 
 // observeConcurrentSessions is called for each frame of the substream session whose first frame arrived at firstArrival.
 func (p *pipeline) observeConcurrentSessions(firstArrival clock.Time) {
+	if p.substreamFirstArrival.load() != firstArrival {
+		p.substreamFirstArrival.store(firstArrival)
+		p.hasHadBothStreams.Store(false)
+	}
 	mainStart := p.streamingSince.load()
-	if mainStart == 0 || p.hasHadThirdSession.Load() || p.hasHadBothStreams.Load() && !p.isStandby() {
+	if mainStart == 0 || p.hasHadBothStreams.Load() && (p.hasHadThirdSession.Load() || !p.isStandby()) {
 		return
 	}
 	// The margin excludes the frames of a closed session that were still in transit.
 	threshold := max(firstArrival, mainStart, p.standbySince.load()).Add(silenceThreshold)
 	if p.segmenter.getReceivedUntil() > threshold {
 		p.hasHadBothStreams.Store(true)
-		p.hasHadThirdSession.Store(p.isStandby() && !p.isResponsible() &&
-			p.getWriterProgress(p.camera.Load().Owner).acknowledgedUntil > threshold)
+		if p.isStandby() && !p.isResponsible() && p.getWriterProgress(p.camera.Load().Owner).acknowledgedUntil > threshold {
+			p.hasHadThirdSession.Store(true)
+		}
 	}
 }
 
