@@ -43,6 +43,9 @@ type Settings struct {
 	// AreRecordsMerging means that the state may also lack imports from before EpochsLostSince, and that running record
 	// nodes are about to return them. Only gateways' views have it.
 	AreRecordsMerging bool `cbor:"AreRecordsMerging,omitempty"`
+	// ChangesLostUntil is the time before which the state may lack changes that nodes have obeyed, or zero. Only record
+	// nodes' views have it.
+	ChangesLostUntil clock.Time `cbor:"ChangesLostUntil,omitempty"`
 	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
 	// zero before FormatVersion2.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`

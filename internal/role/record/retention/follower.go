@@ -125,7 +125,9 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
 	unchangedSince := map[string]clock.Time{}
 	for _, camera := range record.Cameras {
-		unchangedSince[camera.ID] = camera.SpecUnchangedSince
+		if camera.SpecUnchangedSince != 0 {
+			unchangedSince[camera.ID] = max(camera.SpecUnchangedSince, record.Settings.ChangesLostUntil)
+		}
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
 		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
 		for _, epoch := range camera.Epochs {
@@ -138,8 +140,6 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
 		Weights: weights, BytesPerSecond: rates, RateUnchangedSince: unchangedSince, UnexpiredEpochs: unexpiredEpochs,
 		Record: volume.Record{Revision: record.Revision, Data: data},
-		// A generation is numbered with the time of its start in microseconds.
-		StateRestoredAt: clock.Time(record.Settings.Generation * 1000),
 	}
 }
 

@@ -257,19 +257,6 @@ func TestVideoOfARateThatWasRaisedAndLoweredUnseenIsNotExcess(t *testing.T) {
 	}
 }
 
-func TestVideoOfARateThatARestoreLostIsNotExcessAfterARestart(t *testing.T) {
-	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-		f.setRatePolicy(0)
-		restored := *f.policy
-		f.recordRange(1, 60, 3*declaredSegmentSize, "a") // The backup lacks this rate.
-		restored.StateRestoredAt = getInterval(60, 60).End
-		f.recordRange(61, 120, 3*declaredSegmentSize, "c")
-		f = f.reopenAfterCrash()
-		f.SetPolicy(restored)
-		require.Equal(t, []string{"c"}, f.listCamerasWithExcess())
-	})
-}
-
 func TestDelayedPolicyProvesNoRateAfterItsCommit(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 		f.setRatePolicy(0)

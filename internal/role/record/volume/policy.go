@@ -25,8 +25,6 @@ type Policy struct {
 	BytesPerSecond map[string]float64
 	// RateUnchangedSince has a time since which control has not changed a camera's bitrate, or zero.
 	RateUnchangedSince map[string]clock.Time
-	// StateRestoredAt is when control last started from an older state, or zero. That may have lost changes of a bitrate.
-	StateRestoredAt clock.Time
 	// UnexpiredEpochs lists, by camera, the epochs that may have video after ExpiryTime.
 	UnexpiredEpochs map[string][]uint32
 	// Record is written to every disk, and returned by GetRecoveredRecord after a restart.

@@ -46,7 +46,7 @@ func (s *Store) updateRateLimits(policy *Policy) {
 					clock.Interval{Start: previous.interval.End, End: unchangedSince})
 			}
 		case unchangedSince != 0:
-			limit.interval.Start = max(unchangedSince, policy.StateRestoredAt)
+			limit.interval.Start = unchangedSince
 		}
 		limits[camera] = limit
 	}

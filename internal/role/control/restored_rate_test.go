@@ -1,0 +1,123 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/record/retention"
+	"github.com/faircam/faircam/internal/role/record/volume"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// storingNode is record-0 of a harness with a real store. It gets its view from the product's watcher.
+type storingNode struct {
+	*harness
+	disk     vfs.FS
+	store    *volume.Store
+	follower *retention.Follower
+}
+
+// GetRecord implements retention.Control.
+func (n *storingNode) GetRecord() controlclient.Record {
+	index := cameraIndex{}
+	for _, camera := range n.cameras {
+		index.replaceCamera(nil, camera)
+	}
+	update := newWatcher("record-0", cluster.RoleRecord, controlclient.WatchRequest{}).
+		buildUpdate(&n.state, n.getLayout().Topology, index)
+	return controlclient.Record{Revision: update.Revision, Settings: update.Settings, Cameras: update.Cameras}
+}
+
+// MergeRecord implements retention.Control.
+func (n *storingNode) MergeRecord(_ context.Context, record controlclient.Record) error {
+	n.mergeRecord("record-0", &record)
+	return nil
+}
+
+func (n *storingNode) openStore() {
+	var err error
+	n.store, err = volume.Open(volume.Options{Directories: []string{"/disk"}, QuotaBytes: 20 << 20, FS: n.disk, Now: n.clock.Now})
+	require.NoError(n.t, err)
+	n.follower, err = retention.NewFollower(n.store)
+	require.NoError(n.t, err)
+	n.updateView()
+}
+
+func (n *storingNode) updateView() {
+	require.NoError(n.t, n.follower.Update(n.t.Context(), n))
+	synctest.Wait()
+}
+
+// fillDisk records camera 0 at 3 Mbit/s until under 4% of the disk is available.
+func (n *storingNode) fillDisk(epoch uint32) {
+	start := n.clock.Now()
+	for sequence := uint64(1); ; sequence++ {
+		if disk := n.store.GetStatus()[0]; disk.AvailableBytes < disk.CapacityBytes/25 {
+			return
+		}
+		n.advanceTime(500 * time.Millisecond)
+		end := n.clock.Now()
+		require.NoError(n.t, appendSegment(segment.Header{
+			Camera: "0", Epoch: epoch, Sequence: sequence, Watermark: sequence - 1, Start: start, End: end,
+			FirstKeyframe: start, Size: 187_500,
+		}, n.store.Append))
+		start = end
+		synctest.Wait()
+	}
+}
+
+func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
+	loseState := map[string]func(h *harness, backup state){
+		"restore":        (*harness).restoreBackup,
+		"recover-quorum": func(h *harness, backup state) { h.electSoleLeader(backup, Config{controlGeneration: 1}) },
+		"old disk":       func(h *harness, backup state) { h.electSoleLeader(backup, Config{}) },
+		// The camera has never declared its rate, and its excess must still be evicted.
+		"election": func(h *harness, _ state) { h.electSoleLeader(h.state, Config{}) },
+	}
+	for name, replaceLeader := range loseState {
+		for _, isRestarted := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, restarted %t", name, isRestarted), func(t *testing.T) {
+				runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+					require.Nil(t, h.setRetention(100*time.Second, true))
+					h.putCamera("0", cluster.CameraSpec{BitrateMbps: 0.5})
+					h.advanceTime(time.Second)
+					n := &storingNode{harness: h, disk: vfs.NewMemory()}
+					n.openStore()
+					defer func() { require.NoError(t, n.store.Close()) }()
+					backup, epoch := h.clone(), h.cameras["0"].LastEpoch
+					if name != "election" {
+						h.putCamera("0", cluster.CameraSpec{BitrateMbps: 3})
+					}
+					if isRestarted { // The other node is cut off from control, and never sees the higher rate.
+						n.updateView()
+					}
+					n.fillDisk(epoch)
+					partnerRecord := h.buildRecord("record-1")
+
+					replaceLeader(h, backup)
+					h.mergeRecord("record-1", partnerRecord)
+					n.updateView()
+					h.advanceTime(time.Second)
+					if isRestarted {
+						require.NoError(t, n.store.Close())
+						h.markChanged(headerKey)
+						n.openStore()
+					}
+					require.InDelta(t, 0.5, h.cameras["0"].Spec.BitrateMbps, 0)
+					n.store.SetSpaceShort(true)
+					time.Sleep(10 * time.Second)
+					require.Equal(t, name == "election", n.store.GetEviction("0").End != clock.Time(0))
+				})
+			})
+		}
+	}
+}
