@@ -227,6 +227,23 @@ func TestCopiesOnAPeerAreNotCountedTwice(t *testing.T) {
 	})
 }
 
+func TestUsageQueriesOfAllPeersShareOneScan(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
+		cameras := []string{"a", "b"}
+		f.appendRange(1, 1, declaredSegmentSize, cameras...)
+		first := f.ListUsageRuns(cameras)
+		for index := range 99 {
+			camera := cameras[index%len(cameras)]
+			usage := f.ListUsageRuns([]string{camera})
+			require.Len(t, usage, 1)
+			require.Same(t, &first[camera][0], &usage[camera][0], "query %d has scanned the extents again", index)
+		}
+		f.appendRange(2, 2, declaredSegmentSize, "a")
+		time.Sleep(2 * maintenanceInterval)
+		require.Equal(t, getInterval(2, 2).End, f.ListUsageRuns(cameras)["a"][0].Interval.End)
+	})
+}
+
 // setRatePolicy applies one policy in which cameras a, b and c have the same bitrate, and only a was ever changed.
 func (f *fixture) setRatePolicy(changedAt clock.Time) {
 	start := getInterval(1, 1).Start.Add(-time.Hour)

@@ -33,6 +33,10 @@ type Store struct {
 	removalCount       atomic.Int64
 	isSpaceShort       atomic.Bool
 
+	// usageMutex guards usageSummaries. It is taken before mutex.
+	usageMutex     sync.Mutex
+	usageSummaries map[string]usageSummary
+
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
 	mutex              sync.Mutex
 	rateLimits         map[string]rateLimit

@@ -24,6 +24,12 @@ type UsageRun struct {
 	Bytes    int64          `cbor:"2,keyasint"`
 }
 
+// usageSummary is a camera's video on this node, and by how much that exceeds its bitrate.
+type usageSummary struct {
+	runs        []UsageRun
+	excessBytes float64
+}
+
 // listLocalUsage returns a run for each extent, by camera. The caller holds Store.mutex.
 func (s *Store) listLocalUsage() map[string][]UsageRun {
 	usage := map[string][]UsageRun{}
@@ -49,13 +55,40 @@ func selectDisjointRuns(runs []UsageRun, retention time.Duration) (disjoint []Us
 }
 
 // ListUsageRuns returns this node's video of the given cameras, and of those whose video here averages above their bitrate.
+// It can lack the last maintenanceInterval. The caller must not modify the runs.
 func (s *Store) ListUsageRuns(cameras []string) map[string][]UsageRun {
+	usage, sortedCameras := map[string][]UsageRun{}, slices.Sorted(slices.Values(cameras))
+	for camera, summary := range s.getUsageSummaries() {
+		if _, isRequested := slices.BinarySearch(sortedCameras, camera); isRequested || summary.excessBytes > 0 {
+			usage[camera] = summary.runs
+		}
+	}
+	return usage
+}
+
+// getUsageSummaries scans the extents at most once per maintenanceInterval. All peers ask at about the same time, and
+// writes wait for each scan.
+func (s *Store) getUsageSummaries() map[string]usageSummary {
+	s.usageMutex.Lock()
+	defer s.usageMutex.Unlock()
+	if s.usageSummaries == nil {
+		s.usageSummaries = s.summarizeUsage()
+		time.AfterFunc(maintenanceInterval, func() {
+			s.usageMutex.Lock()
+			defer s.usageMutex.Unlock()
+			s.usageSummaries = nil
+		})
+	}
+	return s.usageSummaries
+}
+
+func (s *Store) summarizeUsage() map[string]usageSummary {
 	s.mutex.Lock()
 	policy, local := s.policy, s.listLocalUsage()
 	s.mutex.Unlock()
-	usage, sortedCameras := map[string][]UsageRun{}, slices.Sorted(slices.Values(cameras))
+	summaries := map[string]usageSummary{}
 	if policy == nil {
-		return usage
+		return summaries
 	}
 	for camera, runs := range local {
 		var joined []UsageRun
@@ -70,11 +103,9 @@ func (s *Store) ListUsageRuns(cameras []string) map[string][]UsageRun {
 				joined = append(joined, run)
 			}
 		}
-		if _, isRequested := slices.BinarySearch(sortedCameras, camera); isRequested || excessBytes > 0 {
-			usage[camera] = joined
-		}
+		summaries[camera] = usageSummary{joined, excessBytes}
 	}
-	return usage
+	return summaries
 }
 
 // FollowPeerUsage counts the other nodes' video towards each camera's budget while a disk is nearly full, until ctx ends.
