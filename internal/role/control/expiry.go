@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -155,15 +154,7 @@ func (c *controller) computeExpiry(retention time.Duration, now clock.Time, step
 	if retention > 0 {
 		return subtractMeasuredTime(now, retention, steps)
 	}
-	buckets, excessBytes := c.listStayingUsage(), -c.computeByteBudget()
-	for _, bucket := range buckets {
-		excessBytes += bucket.Bytes
-	}
-	var expiryTime clock.Time
-	for ; excessBytes > 0 && len(buckets) > 0; buckets = buckets[1:] {
-		expiryTime, excessBytes = buckets[0].End, excessBytes-buckets[0].Bytes
-	}
-	return min(expiryTime, now)
+	return min(c.computeBudgetExpiry(), now)
 }
 
 // advanceExpiry commits the expiry time of now, if the previous commit is old enough.
@@ -210,9 +201,13 @@ func (c *controller) listRecordReports() map[string]*cluster.RecordReport {
 // listStayingUsage returns the unexpired video of the record nodes that are up, oldest first. It omits decommissioning
 // nodes, whose video counts where it is copied to.
 func (c *controller) listStayingUsage() []cluster.UsageBucket {
+	return c.listUsage(c.listStayingReports(), c.header.Settings.ExpiryTime)
+}
+
+func (c *controller) listStayingReports() map[string]*cluster.RecordReport {
 	reports := c.listRecordReports()
 	maps.DeleteFunc(reports, func(name string, _ *cluster.RecordReport) bool { return c.nodes[name].IsLeaving() })
-	return c.listUsage(reports, c.header.Settings.ExpiryTime)
+	return reports
 }
 
 // listUsage returns the video of reports after start, oldest first.
@@ -256,59 +251,6 @@ func (c *controller) listPermanentNodes() map[string]cluster.Node {
 		nodes[name] = node
 	}
 	return nodes
-}
-
-// computeKeptBytes returns the highest disk space limit of any subset of the machines, so an added one cannot lower it.
-// Admission's limit can fall only at the third machine, which starts the reserve, and at the second failure domain.
-func computeKeptBytes(nodes map[string]cluster.Node) float64 {
-	computeLimit := func(subset map[string]cluster.Node) float64 {
-		space := findDiskSpaceLimit(placement.NewTopology(subset).ComputeLimits(0))
-		return max(space.MachineAmount, space.MinimalAmount)
-	}
-	domains := map[string]map[string]cluster.Node{}
-	for name, node := range nodes {
-		if domain := node.GetFailureDomain(); node.Role == cluster.RoleRecord {
-			if domains[domain] == nil {
-				domains[domain] = map[string]cluster.Node{}
-			}
-			domains[domain][name] = node
-		}
-	}
-	limit := computeLimit(nodes)
-	for _, members := range domains {
-		limit = max(limit, computeLimit(members))
-	}
-	return limit
-}
-
-// computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk
-// first takes the space that is in reserve, because the expiry time cannot move back when it returns.
-func (c *controller) computeDiskSpaceLimit() float64 {
-	var workingBytes float64
-	hasFailedDisk := false
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if !node.IsLeaving() {
-			workingBytes += float64(node.Capacity.DiskBytes)
-			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
-		}
-	}
-	limit := computeKeptBytes(c.listPermanentNodes())
-	if hasFailedDisk {
-		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
-	}
-	return limit
-}
-
-// computeByteBudget returns the unheld video, counting both copies, that a cluster without a retention keeps.
-func (c *controller) computeByteBudget() int64 {
-	budget := int64(c.computeDiskSpaceLimit())
-	if budget == 0 {
-		return math.MaxInt64
-	}
-	for _, report := range c.listRecordReports() {
-		budget -= report.HeldBytes
-	}
-	return budget
 }
 
 // getDeletionTime returns the time up to which record nodes delete unheld video without needing its space.

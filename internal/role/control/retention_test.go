@@ -13,7 +13,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient.Error {
@@ -175,8 +174,30 @@ func TestThirdCopiesInANewRackExpireNothing(t *testing.T) {
 
 		added.Report.Record = &report // Repair has copied all video to the new rack.
 		h.advanceTime(2 * maxExpiryInterval)
-		knownbug.ExpectFailure(t, "second-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.header.Settings.ExpiryTime) })
+		require.Zero(t, h.header.Settings.ExpiryTime)
+
+		// New video has one copy in each rack, and two copies of all video now exceed the first rack's limit.
+		withNewVideo := &cluster.RecordReport{Usage: []cluster.UsageBucket{report.Usage[0], {End: h.clock.Now(), Bytes: 2e9}}}
+		added.Report.Record, h.running["record-0"].Report.Record = withNewVideo, withNewVideo
+		h.advanceTime(2 * maxExpiryInterval)
+		require.Equal(t, report.Usage[0].End, h.header.Settings.ExpiryTime)
 	})
+}
+
+func TestEqualRacksWithoutARetentionKeepAMachineInReserve(t *testing.T) {
+	for bytesPerMachine, isExpired := range map[int64]bool{7e9: false, 7.3e9: true} { // The limit is 28.5 GB.
+		runHarness(t, 0, 4, 0, func(t *testing.T, h *harness) {
+			for index, domain := range []string{"rack-a", "rack-a", "rack-b", "rack-b"} {
+				heartbeat := h.running[fmt.Sprint("record-", index)]
+				heartbeat.Registration = new(*heartbeat.Registration)
+				heartbeat.Registration.Domain = domain
+			}
+			usage := []cluster.UsageBucket{{End: h.clock.Now(), Bytes: bytesPerMachine}}
+			h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: usage})
+			h.advanceTime(2 * maxExpiryInterval)
+			require.Equal(t, isExpired, h.header.Settings.ExpiryTime != 0)
+		})
+	}
 }
 
 func TestSmallThirdMachineExpiresNothingInAClusterWithoutARetention(t *testing.T) {
@@ -274,7 +295,11 @@ func TestSmallSecondRackExpiresNothingInAClusterWithoutARetention(t *testing.T) 
 			require.Equal(t, "rack-b", h.nodes["added"].Domain)
 			require.Zero(t, h.header.Settings.ExpiryTime)
 
-			added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 2e9}}}
+			newVideo := cluster.UsageBucket{End: h.clock.Now(), Bytes: 1e9}
+			added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{newVideo, newVideo}}
+			for _, name := range []string{"record-0", "record-1"} { // They have its other copy.
+				h.running[name].Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{report.Usage[0], newVideo}}
+			}
 			h.advanceTime(2 * maxExpiryInterval)
 			require.NotZero(t, h.header.Settings.ExpiryTime, "new video exceeds the limit")
 		})

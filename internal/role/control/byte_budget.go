@@ -1,0 +1,103 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// domainBucket is video on the record nodes of one failure domain.
+type domainBucket struct {
+	cluster.UsageBucket
+	domain string
+}
+
+// computeBudgetExpiry returns the expiry time of a cluster without a retention: the earliest after which the held and
+// unexpired video fits the cluster's limit, or fits one failure domain's limit without its third copies.
+func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
+	limit := int64(c.computeDiskSpaceLimit())
+	if limit == 0 {
+		return 0
+	}
+	var buckets []domainBucket
+	var totalBytes int64
+	domainBytes := map[string]int64{}
+	addBytes := func(domain string, bytes int64) { totalBytes, domainBytes[domain] = totalBytes+bytes, domainBytes[domain]+bytes }
+	for name, report := range c.listRecordReports() {
+		addBytes(c.nodes[name].GetFailureDomain(), report.HeldBytes)
+	}
+	for name, report := range c.listStayingReports() {
+		domain := c.nodes[name].GetFailureDomain()
+		for _, bucket := range c.listUsage(map[string]*cluster.RecordReport{name: report}, c.header.Settings.ExpiryTime) {
+			buckets = append(buckets, domainBucket{bucket, domain})
+			addBytes(domain, bucket.Bytes)
+		}
+	}
+	slices.SortFunc(buckets, func(a, b domainBucket) int { return cmp.Compare(a.End, b.End) })
+	domainLimits := computeDomainLimits(c.listPermanentNodes())
+	fitsOneDomain := func() bool {
+		for domain, domainLimit := range domainLimits {
+			// Video outside the domain is a second or third copy, so two copies of all take at least the greater of these.
+			if max(domainBytes[domain], placement.CopyCount*(totalBytes-domainBytes[domain])) <= int64(domainLimit) {
+				return true
+			}
+		}
+		return false
+	}
+	for ; len(buckets) > 0 && totalBytes > limit && !fitsOneDomain(); buckets = buckets[1:] {
+		expiryTime = buckets[0].End
+		addBytes(buckets[0].domain, -buckets[0].Bytes)
+	}
+	return expiryTime
+}
+
+// computeKeptBytes returns the highest disk space limit of any subset of the machines, so an added one cannot lower it.
+// Admission's limit can fall only at the third machine, which starts the reserve, and at the second failure domain.
+func computeKeptBytes(nodes map[string]cluster.Node) float64 {
+	return slices.Max(append(slices.Collect(maps.Values(computeDomainLimits(nodes))), computeSubsetLimit(nodes)))
+}
+
+// computeDomainLimits returns the disk space limit that each failure domain would have alone.
+func computeDomainLimits(nodes map[string]cluster.Node) map[string]float64 {
+	domains := map[string]map[string]cluster.Node{}
+	for name, node := range nodes {
+		if domain := node.GetFailureDomain(); node.Role == cluster.RoleRecord {
+			if domains[domain] == nil {
+				domains[domain] = map[string]cluster.Node{}
+			}
+			domains[domain][name] = node
+		}
+	}
+	limits := map[string]float64{}
+	for domain, members := range domains {
+		limits[domain] = computeSubsetLimit(members)
+	}
+	return limits
+}
+
+func computeSubsetLimit(nodes map[string]cluster.Node) float64 {
+	space := findDiskSpaceLimit(placement.NewTopology(nodes).ComputeLimits(0))
+	return max(space.MachineAmount, space.MinimalAmount)
+}
+
+// computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk
+// first takes the space that is in reserve, because the expiry time cannot move back when it returns.
+func (c *controller) computeDiskSpaceLimit() float64 {
+	var workingBytes float64
+	hasFailedDisk := false
+	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+		if !node.IsLeaving() {
+			workingBytes += float64(node.Capacity.DiskBytes)
+			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
+		}
+	}
+	limit := computeKeptBytes(c.listPermanentNodes())
+	if hasFailedDisk {
+		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
+	}
+	return limit
+}
