@@ -24,9 +24,11 @@ func (a *inventoryAudit) pruneEpochs(camera *cluster.Camera, inventories map[uin
 			previousEnd = max(previousEnd, epoch.Seal.End)
 		}
 		inventory := inventories[epoch.Number]
+		// A remote spool is an import that is sealed as empty. Its writer finds the members through the epoch.
+		isEmpty := interval.End == 0 && (!epoch.Import || epoch.Seal == nil)
 		isPrunable := closedAt != 0 && a.startTime.Sub(closedAt) > minEpochLifetime &&
 			(epoch.Number != latest.Number || camera.RemovedAt != 0) &&
-			(interval.End == 0 || interval.End <= a.expiryTime && inventory.isComplete && !inventory.hasSegments) &&
+			(isEmpty || interval.End <= a.expiryTime && inventory.isComplete && !inventory.hasSegments) &&
 			!camera.IsHeld(interval)
 		if isPrunable {
 			camera.RecordPruning(interval)

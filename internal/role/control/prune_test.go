@@ -15,6 +15,25 @@ func answerWithNothing(_ cluster.Node, queries []controlclient.InventoryQuery) (
 	return make([]controlclient.EpochInventory, len(queries)), nil
 }
 
+func TestEpochOfARemoteSpoolStaysWhileItsMembersMayStoreSegments(t *testing.T) {
+	audit := &inventoryAudit{startTime: clock.Time(2 * minEpochLifetime)}
+	for name, test := range map[string]struct {
+		inventory epochInventory
+		isKept    bool
+	}{
+		"stored":           {epochInventory{isComplete: true, hasSegments: true}, true},
+		"a member is down": {epochInventory{}, true},
+		"deleted":          {epochInventory{isComplete: true}, false},
+	} {
+		spool := cluster.Epoch{Number: 2, Import: true, Nodeset: []string{"holder"}, Seal: &cluster.Seal{SealedAt: 1}}
+		camera := &cluster.Camera{Owner: "capture-0", Epochs: []cluster.Epoch{{Number: 1}, spool}}
+		audit.pruneEpochs(camera, map[uint32]*epochInventory{1: {}, 2: &test.inventory})
+		// A restarted capture node has the address of a node outside its subset only through an epoch.
+		assert.Equal(t, test.isKept, isInView(camera, "holder"), name)
+		assert.Zero(t, camera.ExpiredBefore, name)
+	}
+}
+
 func TestOnlyExpiredUnheldEpochsThatNoMemberStoresArePruned(t *testing.T) {
 	atHour := func(hour int) clock.Time { return clock.Time(time.Duration(hour) * time.Hour) }
 	type inputs struct {
