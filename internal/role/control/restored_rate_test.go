@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/role/record/retention"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -77,9 +77,17 @@ func (n *storingNode) fillDisk(epoch uint32) {
 
 func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 	loseState := map[string]func(h *harness, backup state){
-		"restore":        (*harness).restoreBackup,
-		"recover-quorum": func(h *harness, backup state) { h.electSoleLeader(backup, Config{controlGeneration: 1}) },
-		"old disk":       func(h *harness, backup state) { h.electSoleLeader(backup, Config{}) },
+		"restore": func(h *harness, backup state) {
+			generation := time.Now().UnixMicro()
+			h.electSoleLeader(newState(), Config{restoreGeneration: pki.Generation(generation), controlGeneration: generation})
+			request := buildUpload(backup)
+			request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
+			require.Nil(h.t, h.recoverObjects(request, true))
+		},
+		"recover-quorum": func(h *harness, backup state) {
+			h.electSoleLeader(backup, Config{controlGeneration: time.Now().UnixMicro()})
+		},
+		"old disk": func(h *harness, backup state) { h.electSoleLeader(backup, Config{}) },
 		// The camera has never declared its rate, and its excess must still be evicted.
 		"election": func(h *harness, _ state) { h.electSoleLeader(h.state, Config{}) },
 	}
@@ -97,7 +105,7 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 					if name != "election" {
 						h.putCamera("0", cluster.CameraSpec{BitrateMbps: 3})
 					}
-					if isRestarted { // The other node is cut off from control, and never sees the higher rate.
+					if isRestarted { // Otherwise the node is cut off from control, and never sees the higher rate.
 						n.updateView()
 					}
 					n.fillDisk(epoch)
@@ -115,7 +123,7 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 					require.InDelta(t, 0.5, h.cameras["0"].Spec.BitrateMbps, 0)
 					n.store.SetSpaceShort(true)
 					time.Sleep(10 * time.Second)
-					require.Equal(t, name == "election", n.store.GetEviction("0").End != clock.Time(0))
+					require.Equal(t, name == "election", n.store.GetEviction("0").End != 0)
 				})
 			})
 		}
