@@ -14,5 +14,13 @@ The operator tester, a model, found it.
 `TestMissingDiskExpiresNothingInAClusterWithoutARetention` expected this expiry from two large machines and a small one. It now has four machines, where its two assertions still depend on the failed disk.
 
 **A second rack** had the same effect: 2 GB in a new rack cut the limit of 20 GB to 4 GB. The limit is now the highest of the whole cluster and of each failure domain alone, so no added machine lowers it
-(`TestAddedMachineNeverLowersTheDiskSpaceLimit`, `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention`). It was not run on real processes. Still open, and not attempted: repair's third copies in the new rack count as used space
-and can expire the oldest video. `TestThirdCopiesInANewRackExpireNothing` is that expected failure.
+(`TestAddedMachineNeverLowersTheDiskSpaceLimit`, `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention`). On real processes, the loss after a small second rack and two replacements fell from 105 to 3 of 144 segments.
+
+**Third copies** caused those 3: repair copies old video to the new rack, and that counted as used space. Record nodes do not report which copies are third ones, and a report from repair's next round would come after the expiry time has moved.
+Control now bounds two copies of the video from the usage alone: they take at least what a domain has, and twice what is outside it. Nothing expires while both fit that domain's own limit. The rule applies only to a domain
+with more than half of the video, so balanced racks keep their reserve. In one real run each, a rack of 40 MB lost 3 segments before, and one of 150 MB left 35 with one copy; afterwards all 144 had two copies in both.
+
+Its cost: where some video has both copies in that domain and some has one, the bound is too low, and more stays unexpired, up to what the domain would keep alone. Third copies after a rack's outage still count, as they take space in balanced racks.
+
+The tests are `TestThirdCopiesInANewRackExpireNothing` and `TestEqualRacksWithoutARetentionKeepAMachineInReserve`. The new video of `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention` had a copy only in the new rack,
+which is what a third copy looks like. It now has its other copy in the first rack, with the same assertion.

@@ -6,4 +6,10 @@ A trial workload that removed three record nodes gave `unexpired_deleted` and `l
 assumes five nodes. With three, the byte budget was 1.74 MB, or 106 segments before holds and third copies, so the product expired some of the 100 as it should. With the constant halved, like the
 limit, 240 runs had neither violation.
 
-**Not explained.** 36 of those runs end with `not_repaired`. That fits three nodes having no spare space, but was not checked for each. One of the 120 runs, also without a retention, had `expiry_paged`, a needless alarm, and none of the 240.
+**`not_repaired`** ended 36 of those runs, and 51 of 240 in a rebuilt workload. Each of the 51 had a retention, and three full disks: no node without the segment had more than 36 kB of 1 MiB available. Two copies of 100 minutes take 3.1 MiB.
+Only the oldest video had one copy, which is the documented result of an overcommitted cluster.
+
+**Two more violations** in 627 runs of that workload were the oracle's too. In one, third copies and a hold left the byte budget just under 50 segments. In the other, two members were declared dead in consecutive steps, each after
+that step's audit, and the loss was listed one step after the oracle's limit.
+
+**Not explained.** One of the first 120 runs, without a retention, had `expiry_paged`, a needless alarm. Its workload was not kept, and none of the later runs repeated it.
