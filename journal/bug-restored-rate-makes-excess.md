@@ -10,6 +10,8 @@ The fix did miss a control node that starts on an old disk, which has no new gen
 **Fix.** A record node's view has `Settings.ChangesLostUntil`, the end of the latest range of lost revisions, which control already keeps for lost epochs. The node treats it as a change of every camera. Earlier releases ignore the field, and
 under their leaders no camera has a known time of change.
 
+**On real processes,** one run each, with a raise from 0.5 to 8 Mbit/s and nearly full disks: a restore cost 9 s of video before the first fix, and an old disk cost 9 s with it. Neither costs any now.
+
 **Cost.** After a record node's restart, excess from before the loss cannot be proved.
 
 **Test.** `TestVideoOfARateThatControlLostIsNotExcess` connects the controller, a watcher, the follower and a store. Four of its six cases of a loss fail with the first fix. After a plain election it expects the eviction.

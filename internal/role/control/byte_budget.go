@@ -26,7 +26,9 @@ func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
 	var buckets []domainBucket
 	var totalBytes int64
 	domainBytes := map[string]int64{}
-	addBytes := func(domain string, bytes int64) { totalBytes, domainBytes[domain] = totalBytes+bytes, domainBytes[domain]+bytes }
+	addBytes := func(domain string, bytes int64) {
+		totalBytes, domainBytes[domain] = totalBytes+bytes, domainBytes[domain]+bytes
+	}
 	for name, report := range c.listRecordReports() {
 		addBytes(c.nodes[name].GetFailureDomain(), report.HeldBytes)
 	}
