@@ -1,4 +1,4 @@
-# The stop of a record node is blamed on a capture node (open)
+# The stop of a record node is blamed on a capture node
 
 **Found by** the operator tester, a model, and repeated on real processes: with two record machines and every camera on one capture node, stopping one record
 machine raised `capture_isolated` and moved the cameras.
@@ -9,5 +9,10 @@ its failure.
 **Failed attempts.** An overdue heartbeat at the leader counted as confirmation. With a limit of 2 s the real run was unchanged. With 1.25 s one real run passed,
 but the test still failed: heartbeats are 1 s apart, so the result depends on their phase. Both were undone.
 
-**Not tried.** The trial's candidate, or an idle capture node, could report whether it reaches the record node.
-**Test:** `TestOnlyAnOwnerThatMissesARunningRecordNodeIsIsolated`, expected to fail.
+**Fix.** The limit is the wait itself, so the phase no longer matters. A sole loaded node's wait counts against it only once the record node that it cannot reach has sent a heartbeat during that wait.
+After 1.5 s of silence that record node counts as failed. On real processes, a kill, a stop, a cut and a pause each raised the warning before the change, and none afterwards. A lost route of the capture node
+still raised it, after 2.1 s (2.4 s before; one run each).
+
+**Cost.** That true warning can come up to a heartbeat after the wait began, instead of 750 ms. A storage stall that ends with the record node's return within 1.5 s looks like a stall of the capture node's link, and still counts against it.
+
+**Tests:** `TestOnlyAnOwnerThatMissesARunningRecordNodeIsIsolated` and `TestSoleOwnerIsIsolatedAtTheRecordNodesNextHeartbeat`.

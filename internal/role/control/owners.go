@@ -18,6 +18,7 @@ func (c *controller) runPlanner() {
 			report.DownRecordNodes = slices.DeleteFunc(slices.Clone(report.Capture.UnreachableRecordNodes),
 				func(record string) bool { return c.nodes[record].DownSince == 0 })
 			report.UnreachableRecordCount = len(report.Capture.UnreachableRecordNodes) - len(report.DownRecordNodes)
+			report.RecordSilences = c.monitor.measureSilences(report.Capture.UnreachableRecordNodes, now)
 			reports[name] = report
 		}
 	}
@@ -49,6 +50,19 @@ func (c *controller) runPlanner() {
 		c.metrics.cameraMoves.WithLabelValues(string(key.reason)).Add(float64(count))
 		c.logger.Info("moving cameras", "from", key.from, "reason", key.reason, "camera_count", count)
 	}
+}
+
+// measureSilences returns, for each of names, the time up to now since the node's last heartbeat, or since it began to stop.
+func (m *monitor) measureSilences(names []string, now time.Time) map[string]time.Duration {
+	silences := map[string]time.Duration{}
+	for _, name := range names {
+		if health := m.getHealth(name); health.report.Stopping {
+			silences[name] = now.Sub(health.healthySince)
+		} else if health.registration != nil {
+			silences[name] = now.Sub(health.reportedAt)
+		}
+	}
+	return silences
 }
 
 // applyAssignment reports whether it has changed camera.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func TestOnlyAnOwnerThatMissesARunningRecordNodeIsIsolated(t *testing.T) {
@@ -26,11 +25,26 @@ func TestOnlyAnOwnerThatMissesARunningRecordNodeIsIsolated(t *testing.T) {
 				h.advanceTime(tickInterval)
 				wasIsolated = wasIsolated || slices.Contains(h.listWarningCodes(), "capture_isolated")
 			}
-			if isRecordNodeRunning {
-				require.True(t, wasIsolated)
-			} else {
-				knownbug.ExpectFailure(t, "false-capture-isolated", func(t knownbug.T) { require.False(t, wasIsolated) })
-			}
+			require.Equal(t, isRecordNodeRunning, wasIsolated)
 		})
 	}
+}
+
+func TestSoleOwnerIsIsolatedAtTheRecordNodesNextHeartbeat(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		heartbeat := h.running["record-0"]
+		delete(h.running, "record-0")
+		for wait := tickInterval; wait <= time.Second+tickInterval; wait += tickInterval {
+			require.NotContains(t, h.listWarningCodes(), "capture_isolated")
+			if wait > time.Second {
+				h.running["record-0"] = heartbeat
+			}
+			h.running["capture-0"].Report.Capture = &cluster.CaptureReport{
+				CameraCount: 1, StreamingCount: 1, UnreachableRecordNodes: []string{"record-0"},
+				Sessions: []cluster.SessionReport{{Camera: "0", IsConnected: true, StorageWait: wait}},
+			}
+			h.advanceTime(tickInterval)
+		}
+		require.Contains(t, h.listWarningCodes(), "capture_isolated")
+	})
 }

@@ -21,6 +21,8 @@ const (
 	// recent maximum of the median node.
 	lateReceiveDelay   = 2 * cluster.MaxTimelyDelay
 	minLateStorageWait = 3 * cluster.MaxTimelyDelay
+	// overdueRecordSilence is one and a half of a record node's heartbeat intervals.
+	overdueRecordSilence = 1500 * time.Millisecond
 	// failingShare is the margin by which the late share of a failing node's bitrate exceeds that of the median node.
 	failingShare = 0.4
 	// lateSiteShare of a site's bitrate that is late at other nodes shows that the site is at fault.
@@ -136,11 +138,14 @@ func isOffline(session cluster.SessionReport) bool {
 }
 
 func (s *State) isStorageLate(session cluster.SessionReport) bool {
-	return session.StorageWait > s.waitLimit && s.now.Sub(s.cameras[session.Camera].lackedQuorumAt) > recentWindow
+	c := s.cameras[session.Camera]
+	return session.StorageWait > s.waitLimit && s.now.Sub(c.lackedQuorumAt) > recentWindow && s.now.After(c.quorumUnknownAt)
 }
 
 // findCamerasWithoutQuorum sets lackedQuorumAt. A record node has failed once it is down or most capture nodes cannot
 // reach it. A trial does not test storage, so it would move such a camera to a node that cannot even seal its epoch.
+// A sole loaded node has no peer to confirm a failure, so it is at fault only once the record node has sent a heartbeat
+// during the wait.
 func (s *State) findCamerasWithoutQuorum(loaded []*node) {
 	unreachableCounts := map[string]int{}
 	for _, n := range loaded {
@@ -153,12 +158,32 @@ func (s *State) findCamerasWithoutQuorum(loaded []*node) {
 			return unreachableCounts[record] <= max(len(loaded)/2, 1) && !slices.Contains(n.report.DownRecordNodes, record)
 		})
 		for c, session := range n.sessions {
-			if epoch := &c.openEpoch; len(failed) > 0 && session.StorageWait > 0 && epoch.Number != 0 &&
-				(epoch.HasWriteQuorum(failed) || !epoch.HasWriteQuorum(epoch.ListOtherMembers(failed))) {
+			switch {
+			case session.StorageWait <= 0:
+			case c.lacksQuorum(failed):
 				c.lackedQuorumAt = s.now
+			case len(loaded) > 1:
+			case c.lacksQuorum(n.listSilentRecordNodes(failed, overdueRecordSilence)):
+				c.lackedQuorumAt = s.now
+			case c.lacksQuorum(n.listSilentRecordNodes(failed, session.StorageWait)):
+				c.quorumUnknownAt = s.now
 			}
 		}
 	}
+}
+
+// lacksQuorum reports whether no node can write or seal the camera's open epoch without the record nodes in failed.
+func (c *camera) lacksQuorum(failed []string) bool {
+	epoch := &c.openEpoch
+	return len(failed) > 0 && epoch.Number != 0 &&
+		(epoch.HasWriteQuorum(failed) || !epoch.HasWriteQuorum(epoch.ListOtherMembers(failed)))
+}
+
+// listSilentRecordNodes returns the record nodes that n cannot reach and that are in failed or silent for minSilence.
+func (n *node) listSilentRecordNodes(failed []string, minSilence time.Duration) []string {
+	return slices.DeleteFunc(slices.Clone(n.report.Capture.UnreachableRecordNodes), func(record string) bool {
+		return n.report.RecordSilences[record] < minSilence && !slices.Contains(failed, record)
+	})
 }
 
 func (s *site) isLateOutside(n *node) bool {

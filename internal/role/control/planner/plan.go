@@ -37,6 +37,8 @@ type Report struct {
 	UnreachableRecordCount int
 	// DownRecordNodes are the other record nodes that do not answer it.
 	DownRecordNodes []string
+	// RecordSilences has, for each record node that does not answer it, the time since the leader last heard it working.
+	RecordSilences map[string]time.Duration
 }
 
 // Assignment names the capture nodes of a camera, as the fields of cluster.Camera do.

@@ -72,6 +72,8 @@ type camera struct {
 	openEpoch cluster.Epoch // the oldest that a successor must seal, or zero
 	// lackedQuorumAt is when the camera last waited for storage while no node could write or seal openEpoch.
 	lackedQuorumAt time.Time
+	// quorumUnknownAt is when that last depended on a record node whose next heartbeat was not yet overdue.
+	quorumUnknownAt time.Time
 
 	isCritical, usesDetectNode bool
 	// hasSoleWriter is true once the owner has opened an epoch and sealed those of other nodes.
