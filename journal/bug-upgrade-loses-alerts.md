@@ -18,4 +18,7 @@ its events counts too, since a leader of 62b128f does not record the difference.
 **Open** as `upgrade-after-decommission`: the upgrade tester, a model, met that cost in a plain rolling upgrade after a clean decommission. Gap lists read events, so they fail too.
 The earlier quorum is the failed attempt: it lost the alerts above. The registry cannot select between the two. A node that was decommissioned and then stopped has the same entry as
 one that failed, was decommissioned, and later ran with empty disks. Record nodes of 62b128f cannot report that each of their events has a second copy.
+They do copy the events that they shared with a removed node, but only the node that has such an event knows of it, and at an unknown time. So take two clusters with that registry entry, in which a machine is down for its upgrade:
+in one its copying has ended, and in the other it has the only copy of an alert. Every node that answers has the same state in both, so any rule that answers 200 in the first omits the alert in the second. No fix is possible
+without changing 62b128f.
 `TestEventsAreListedDuringAnUpgradeAfterADecommissionWhileOneMachineIsDown` is expected to fail.
