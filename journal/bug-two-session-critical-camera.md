@@ -36,7 +36,8 @@ within 30 s, and the two cases above, in which the working session continues, st
 `one-stream-refused`. Tests: `TestOwnerYieldsASubstreamSessionThatNeverRanBesideItsMainStream` and `TestStandbyYieldsAMainSessionThatNeverRanBesideASubstream`.
 
 **Open (`substream-takes-last-session`).** If one session ends alone and another client takes it, the camera answers 453 exactly as under a limit for that stream, so closing the other
-session brings back the first regression.
+session brings back the first regression. `TestOwnerYieldsToItsMainStreamAfterAnotherClientHasTakenASession` and
+`TestStandbyYieldsToTheOwnersSubstreamAfterOtherClientsHaveTakenSessions` are expected to fail.
 
 **Open (`one-stream-refused`).** A camera that has not served both streams gives the same answers under a total limit as under one per stream. Without the owner's yield,
 `TestOwnerYieldsTheLastSessionToItsMainStream` fails: such a camera is never recorded. `TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart` and

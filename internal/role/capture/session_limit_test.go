@@ -215,6 +215,29 @@ func TestOwnerYieldsToItsMainStreamAfterAnotherClientHasTakenASession(t *testing
 	})
 }
 
+func TestStandbyYieldsToTheOwnersSubstreamAfterOtherClientsHaveTakenSessions(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		limiter := &sessionLimiter{sessionCount: -2} // The camera allows four sessions.
+		c := limiter.startCluster(t, cluster.PriorityCritical)
+		c.assignCamera("capture-0", "capture-1")
+		owner := c.startRTSPPipeline("capture-0")
+		waitUntil(t, "the owner has both streams", owner.hasHadBothStreams.Load)
+		ownerClient, _ := limiter.clients.Load("sub")
+		standby := c.startRTSPPipeline("capture-1")
+		waitUntil(t, "the standby has both streams", standby.hasHadThirdSession.Load)
+		standbyClient, _ := limiter.clients.Load("sub")
+		limiter.mutex.Lock()
+		limiter.sessionCount += 2
+		limiter.mutex.Unlock()
+		require.NoError(t, ownerClient.(net.Conn).Close())
+		require.NoError(t, standbyClient.(net.Conn).Close())
+		time.Sleep(yieldTestDuration)
+		knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
+			require.NoError(t, owner.getSubstreamFailure())
+		})
+	})
+}
+
 func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
 	p := &pipeline{services: &services{env: nodetest.NewEnv(t, "standby", cluster.RoleCapture)}}
 	p.camera.Store(&cluster.Camera{Owner: "owner", Standby: "standby"})
