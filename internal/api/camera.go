@@ -121,6 +121,8 @@ type CameraResult struct {
 	Outcome string `json:"outcome" enum:"created,updated,unchanged,failed"`
 	// Problem is what PUT /cameras/{id} would have replied. It is set when Outcome is failed.
 	Problem *Problem `json:"problem,omitempty"`
+	// NotApplied is true if an atomic batch has changed nothing, so that Outcome is that of a dry run.
+	NotApplied bool `json:"not_applied,omitempty" doc:"True if an atomic batch changed nothing; outcome is then that of a dry run."`
 }
 
 // ProbeResult describes one stream of a camera, or says why it does not work.

@@ -67,7 +67,11 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	}
 	result.Applied = !c.DryRun && (c.Partial || len(result.Errors) == 0)
 	if result.Applied {
-		if _, err := result.submitEntries(ctx, s.PutCameras, table, entries); err != nil {
+		submit := s.PutCamerasAtomically
+		if c.Partial {
+			submit = s.PutCameras
+		}
+		if _, err := result.submitEntries(ctx, submit, table, entries); err != nil {
 			return err
 		}
 	}
@@ -85,6 +89,7 @@ func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, 
 	counts := map[string]int{}
 	for index, result := range results {
 		counts[result.Outcome]++
+		r.Applied = r.Applied && !result.NotApplied
 		if result.Problem == nil {
 			accepted = append(accepted, entries[index])
 		} else {

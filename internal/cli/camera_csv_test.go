@@ -16,7 +16,6 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/testutil/clitest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // listenWithoutReplying returns the URL of a camera that never answers.
@@ -147,8 +146,8 @@ func TestImportThatMeetsConcurrentChangeAppliesNoRow(t *testing.T) {
 	}))
 	defer server.Close()
 	importer := admin.WithEnvironment("FAIRCAM_URL=" + server.URL).WithInput("id,name\na,Imported\nb,Imported\n")
-	require.Contains(t, importer.RunFailing("camera", "import", "-"), "row 3")
+	require.Regexp(t, "(?s)row 3.*add --partial", importer.RunFailing("camera", "import", "-"))
 	cameras := clitest.RunJSON[[]api.Camera](admin, "camera", "list")
 	require.Equal(t, "Concurrent", cameras[1].Name)
-	knownbug.ExpectFailure(t, "import-not-atomic", func(t knownbug.T) { require.Empty(t, cameras[0].Name) })
+	require.Empty(t, cameras[0].Name)
 }

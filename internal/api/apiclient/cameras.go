@@ -17,10 +17,20 @@ func (c *Client) PutCamera(ctx context.Context, id string, spec api.CameraSpec) 
 // PutCameras admits or updates up to api.MaxBatchSize cameras. Each camera succeeds or fails by
 // itself: check the Problem of every result.
 func (c *Client) PutCameras(ctx context.Context, cameras []api.CameraInput) ([]api.CameraResult, error) {
+	return c.putBatch(markConditional(ctx, cameras), cameras, nil)
+}
+
+// PutCamerasAtomically is PutCameras that applies no camera if one fails. A gateway of an earlier release applies the
+// others: check NotApplied.
+func (c *Client) PutCamerasAtomically(ctx context.Context, cameras []api.CameraInput) ([]api.CameraResult, error) {
+	return c.putBatch(markConditional(ctx, cameras), cameras, url.Values{"atomic": {"true"}})
+}
+
+func markConditional(ctx context.Context, cameras []api.CameraInput) context.Context {
 	if slices.ContainsFunc(cameras, func(camera api.CameraInput) bool { return camera.IfMatch != "" }) {
-		ctx = context.WithValue(ctx, conditionalKey{}, true)
+		return context.WithValue(ctx, conditionalKey{}, true)
 	}
-	return c.putBatch(ctx, cameras, nil)
+	return ctx
 }
 
 // ValidateCameras returns what PutCameras would, and changes nothing.

@@ -89,6 +89,25 @@ func (c *Client) PutCameras(ctx context.Context, puts []CameraPut, dryRun bool) 
 	return results, nil
 }
 
+// PutCamerasAtomically is PutCameras that stores nothing if a camera fails, and then marks each result IsNotApplied. That
+// is exact for camerasPerCall cameras. Further ones, and all under a leader of an earlier release, are checked just before,
+// so they fail separately only at a concurrent change.
+func (c *Client) PutCamerasAtomically(ctx context.Context, puts []CameraPut) ([]PutResult, error) {
+	checked, err := c.PutCameras(ctx, puts, true)
+	if err != nil || len(puts) == 0 || HasFailure(checked) {
+		return MarkNotApplied(checked), err
+	}
+	count := min(len(puts), camerasPerCall)
+	response, err := c.call(ctx, Request{PutCameras: &PutCamerasRequest{Puts: puts[:count], IsAtomic: true}})
+	if err != nil {
+		return nil, err
+	} else if response.PutResults[0].IsNotApplied {
+		return append(response.PutResults, MarkNotApplied(checked[count:])...), nil
+	}
+	remaining, err := c.PutCameras(ctx, puts[count:], false)
+	return append(response.PutResults, remaining...), err
+}
+
 // RemoveCamera releases a camera's capacity and clears its Owner and Standby. The camera stays in the
 // views, with RemovedAt set, until its video has expired. expected is like CameraPut.Expected.
 func (c *Client) RemoveCamera(ctx context.Context, id string, expected *CameraDeclaration) error {

@@ -106,6 +106,8 @@ type FetchCamerasRequest struct {
 type PutCamerasRequest struct {
 	Puts   []CameraPut `cbor:"Puts"`
 	DryRun bool        `cbor:"DryRun"`
+	// IsAtomic stores nothing if a dry run has a failure. A leader of an earlier release ignores it.
+	IsAtomic bool `cbor:"IsAtomic,omitempty"`
 }
 
 // CameraRequest names a camera.

@@ -1,6 +1,7 @@
 package controlclient
 
 import (
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -49,6 +50,21 @@ type PutResult struct {
 	Created bool            `cbor:"Created"` // newly admitted, or admitted again after removal
 	Changed bool            `cbor:"Changed"` // created or updated; false when the spec was already stored
 	Err     *Error          `cbor:"Err"`
+	// IsNotApplied marks the result of a dry run that stands for an atomic request in which another camera has failed.
+	IsNotApplied bool `cbor:"IsNotApplied,omitempty"`
+}
+
+// HasFailure reports whether one of results has an Err.
+func HasFailure(results []PutResult) bool {
+	return slices.ContainsFunc(results, func(result PutResult) bool { return result.Err != nil })
+}
+
+// MarkNotApplied sets IsNotApplied in each of results, and returns them.
+func MarkNotApplied(results []PutResult) []PutResult {
+	for index := range results {
+		results[index].IsNotApplied = true
+	}
+	return results
 }
 
 // Document is an opaque value that gateways share, such as a user, a token or an output.

@@ -34,11 +34,19 @@ type admission struct {
 }
 
 func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []controlclient.PutResult {
+	if request.IsAtomic && !request.DryRun {
+		results := c.putCameras(&controlclient.PutCamerasRequest{Puts: request.Puts, DryRun: true})
+		if controlclient.HasFailure(results) {
+			return controlclient.MarkNotApplied(results)
+		}
+	}
 	total := admission{demand: c.load.Total, cameraCount: len(c.cameras), isStorageSaturated: c.isStorageSaturated()}
 	results := make([]controlclient.PutResult, len(request.Puts))
 	for index, put := range request.Puts {
 		result := c.admitCamera(put, &total)
-		if result.Changed && !request.DryRun {
+		if result.Changed && request.DryRun {
+			defer c.reserveCamera(*result.Camera, result.Created)()
+		} else if result.Changed {
 			applyAssignment(result.Camera, planner.PlaceCamera(c.planner, result.Camera))
 			result.Camera.DeclaredRevision = c.markChanged(headerKey)
 			result.Camera.Revision = c.storeCamera(*result.Camera).Revision
@@ -51,6 +59,21 @@ func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []cont
 		results[index] = result
 	}
 	return results
+}
+
+// reserveCamera counts a camera of a dry run toward its capture node, until release is called. The planner learns only
+// of a new camera, because it would end the trial of a stored one.
+func (c *controller) reserveCamera(camera cluster.Camera, isNew bool) (release func()) {
+	if isNew {
+		applyAssignment(&camera, planner.PlaceCamera(c.planner, &camera))
+	}
+	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
+	return func() {
+		c.load.ReplaceCamera(&camera, c.cameras[camera.ID])
+		if isNew {
+			c.planner.SetCamera(&cluster.Camera{ID: camera.ID, RemovedAt: c.clock.Now()})
+		}
+	}
 }
 
 // admitCamera returns the camera that put results in, and adds its demand to total.

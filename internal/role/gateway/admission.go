@@ -96,6 +96,7 @@ func (s *server) putCamera(call *request, input *putCameraInput) (*taggedReply[a
 
 type putCamerasInput struct {
 	DryRun bool `query:"dry_run" doc:"Validate and check admission, and change nothing."`
+	Atomic bool `query:"atomic" doc:"Change nothing if an item fails, and set not_applied in every result."`
 	Body   cameraBatchBody
 }
 
@@ -130,17 +131,27 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 		stored, _ := s.control.GetCamera(put.ID)
 		return cameraspec.DescribeChange(stored.Spec, put.Spec)
 	})
-	putResults, err := s.control.PutCameras(call, puts, input.DryRun)
+	var putResults []controlclient.PutResult
+	isDryRun := input.DryRun || input.Atomic && len(puts) < len(items)
+	if input.Atomic && !isDryRun {
+		putResults, err = s.control.PutCamerasAtomically(call, puts)
+		isDryRun = len(putResults) > 0 && putResults[0].IsNotApplied
+	} else {
+		putResults, err = s.control.PutCameras(call, puts, isDryRun)
+	}
 	for index, putResult := range putResults {
 		results[firstIndexes[puts[index].ID]] = convertPutResult(puts[index].ID, putResult)
-		if !input.DryRun && putResult.Err == nil && (putResult.Created || putResult.Changed) {
+		if !isDryRun && putResult.Err == nil && (putResult.Created || putResult.Changed) {
 			cameraCall := *call
 			cameraCall.camera = cluster.Camera{ID: puts[index].ID, Spec: puts[index].Spec}
 			cameraCall.auditDetail = changes[index]
 			s.auditor.recordPart(call, &cameraCall, http.StatusOK)
 		}
 	}
-	call.auditDetail = summarizeBatch(results, input.DryRun)
+	for index := range results {
+		results[index].NotApplied = isDryRun && !input.DryRun
+	}
+	call.auditDetail = summarizeBatch(results, isDryRun)
 	if err != nil {
 		return nil, fmt.Errorf("%d of %d cameras were processed; send the same batch again: %w", len(putResults), len(puts),
 			err)
