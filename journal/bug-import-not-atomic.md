@@ -8,7 +8,8 @@ The tester also read that a dry run places no camera. A test confirmed it: with 
 **Fix.** A dry run now places its new cameras, and takes them back. The import sends `atomic=true`: the gateway stores nothing if one of its own checks or another dry run fails, and the leader checks and
 commits the first 250 cameras in one step.
 
-**Cost.** A new query parameter, and optional fields in the API's results and the control protocol, which earlier releases ignore. An import has one more dry run.
+**Cost.** A new query parameter, and optional fields in the API's results and the control protocol, which earlier releases ignore. An import has one more dry run. One of 25,000 new cameras on 100 capture nodes held the
+leader's writer for 0.7 s on a busy host.
 
 **Open (`import-not-atomic`).** The commits after the first are not guarded, so a change in the moment after the last dry run still splits a file of over 250 cameras. One commit for 25,000 would hold the leader's only writer,
 and so every failover, for its whole duration; that was not built. Undoing rows cannot take back a change of site or of URL. By reading, a dry run also keeps the stored cameras' old bitrates in the planner, whose trials it must

@@ -2,7 +2,7 @@ import { FRAME_AGE_BUDGET_MS } from '../cluster/budgets';
 import { formatServerMessage } from '../lib/format';
 import type { PlayerStatus } from '../player/camera-player';
 import { UNSUPPORTED_CODEC_MESSAGE } from '../player/clip';
-import { OpenGopConverter } from '../player/open-gop';
+import { createConverter } from '../player/open-gop-track';
 import type { Picture } from '../player/picture';
 import { getNow } from '../state/clock';
 import { subscribeToLiveVideo, type LiveFrame, type StreamName } from './live-socket';
@@ -11,7 +11,8 @@ import { subscribeToLiveVideo, type LiveFrame, type StreamName } from './live-so
 const MAX_WAITING_FRAME_COUNT = 10;
 const MAX_DRAW_INTERVAL_MS = 500;
 const MICROSECONDS_PER_MS = 1000;
-const GRAY_PICTURE_TIMESTAMP = 0;
+/** The timestamp of a gray picture is its index. */
+const MAX_GRAY_PICTURE_COUNT = 16;
 
 /** Decodes a camera's frames as they arrive, and draws the newest at each screen refresh. It buffers nothing. */
 export class LiveVideo {
@@ -19,7 +20,7 @@ export class LiveVideo {
   private readonly unsubscribe: () => void;
   private config?: VideoDecoderConfig;
   private decoder?: VideoDecoder;
-  private converter?: OpenGopConverter;
+  private converter?: ReturnType<typeof createConverter>;
   private undrawnFrame?: VideoFrame;
   private drawTime = -Infinity;
   private failureMessage?: string;
@@ -71,15 +72,15 @@ export class LiveVideo {
             name === 'NotSupportedError' ? UNSUPPORTED_CODEC_MESSAGE : 'The live video cannot be decoded.'),
       });
       this.decoder.configure(this.config);
-      this.converter = OpenGopConverter.createFor(this.config, frame);
-      const data = this.converter?.grayPicture;
-      if (data) this.decoder.decode(new EncodedVideoChunk({ type: 'key', timestamp: GRAY_PICTURE_TIMESTAMP, data }));
+      this.converter = createConverter(this.config, frame);
+      for (const [index, data] of this.converter?.grayPictures.entries() ?? [])
+        this.decoder.decode(new EncodedVideoChunk({ type: index === 0 ? 'key' : 'delta', timestamp: index, data }));
     }
     if (this.decoder?.state !== 'configured') return;
     const data = this.converter ? this.converter.convertFrame(frame) : frame.data;
     if (data)
       this.decoder.decode(
-        new EncodedVideoChunk({ ...frame, data, type: this.converter?.grayPicture ? 'delta' : frame.type }),
+        new EncodedVideoChunk({ ...frame, data, type: this.converter?.grayPictures.length ? 'delta' : frame.type }),
       );
   }
 
@@ -88,7 +89,7 @@ export class LiveVideo {
     // Without a GPU, drawing a frame takes longer than decoding it, so a decoder that is behind would stay behind.
     const isBehind = (this.decoder?.decodeQueueSize ?? 0) > 1;
     if (
-      frame.timestamp === GRAY_PICTURE_TIMESTAMP ||
+      frame.timestamp < MAX_GRAY_PICTURE_COUNT ||
       (isBehind && performance.now() - this.drawTime < MAX_DRAW_INTERVAL_MS)
     ) {
       frame.close();

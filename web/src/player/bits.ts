@@ -1,4 +1,4 @@
-/** Reads and writes the payload of an H.264 NAL unit, which has no emulation prevention bytes. */
+/** Reads and writes the payload of an H.264 or H.265 NAL unit, which has no emulation prevention bytes. */
 
 export class BitReader {
   position = 0;

@@ -7,8 +7,9 @@
 import { BitWriter } from './bits';
 import { encodeGrayPicture } from './gray-picture';
 import { NAL_TYPES, SLICE_TYPES, SliceParser, type SliceHeader } from './h264-syntax';
+import { getH265Type } from './h265-syntax';
+import { joinNalUnits, splitNalUnits } from './nal-units';
 
-const LENGTH_SIZE = 4;
 /** memory_management_control_operation 1 and 3 name a picture by its distance in frame_num. 5 resets the counters. */
 const OPERATIONS = { byDistance: [1, 3], reset: 5 };
 
@@ -27,7 +28,7 @@ const H265_IDR_TYPES = [19, 20];
 
 export const isIdrPicture = (data: Uint8Array, isH265: boolean) =>
   splitNalUnits(data).some((nalUnit) =>
-    isH265 ? H265_IDR_TYPES.includes(((nalUnit[0] ?? 0) >> 1) & 0x3f) : getType(nalUnit) === NAL_TYPES.idr,
+    isH265 ? H265_IDR_TYPES.includes(getH265Type(nalUnit)) : getType(nalUnit) === NAL_TYPES.idr,
   );
 
 export class OpenGopConverter {
@@ -35,8 +36,8 @@ export class OpenGopConverter {
   /** The advance of frame_num since the keyframe, which does not wrap. */
   private distance = 0;
   private hasEnded = false;
-  /** Is set for intra refresh. The decoder takes it before the keyframe, and the first refresh cycle shows parts of it. */
-  readonly grayPicture?: Uint8Array;
+  /** Has one for intra refresh. The decoder takes it before the keyframe, and the first refresh cycle shows parts of it. */
+  readonly grayPictures: Uint8Array[] = [];
 
   private constructor(
     private readonly parser: SliceParser,
@@ -44,7 +45,7 @@ export class OpenGopConverter {
     private readonly startTimestamp: number,
   ) {
     this.frameNumber = origin.frameNumber;
-    if (origin.type !== SLICE_TYPES.i) this.grayPicture = joinNalUnits(encodeGrayPicture(origin.sps));
+    if (origin.type !== SLICE_TYPES.i) this.grayPictures.push(joinNalUnits(encodeGrayPicture(origin.sps)));
   }
 
   /** Returns undefined if decoding starts at keyframe without a conversion, or none is possible. */
@@ -77,7 +78,9 @@ export class OpenGopConverter {
       nalUnits.map((nalUnit) => {
         addParameterSet(this.parser, nalUnit);
         const header = getType(nalUnit) === NAL_TYPES.slice ? this.parser.parseHeader(nalUnit) : undefined;
-        return header ? this.convertSlice(header, timestamp === this.startTimestamp && !this.grayPicture) : nalUnit;
+        return header
+          ? this.convertSlice(header, timestamp === this.startTimestamp && this.grayPictures.length === 0)
+          : nalUnit;
       }),
     );
   }
@@ -91,7 +94,7 @@ export class OpenGopConverter {
     this.distance += this.getAdvance(header);
     this.frameNumber = header.frameNumber;
     this.hasEnded ||= operations.some(({ code }) => code === OPERATIONS.reset);
-    const [writer, offset] = [new BitWriter(), Number(!!this.grayPicture)];
+    const [writer, offset] = [new BitWriter(), this.grayPictures.length];
     writer.copyBits(payload, 0, 3);
     writer.writeBits(isKeyframe ? NAL_TYPES.idr : NAL_TYPES.slice, 5);
     writer.copyBits(payload, 8, countersStart);
@@ -132,25 +135,4 @@ function listParameterSets(record: Uint8Array): Uint8Array[] {
   const spsStart = 8;
   const spsEnd = spsStart + new DataView(record.buffer, record.byteOffset).getUint16(spsStart - 2);
   return [record.subarray(spsStart, spsEnd), record.subarray(spsEnd + 3)];
-}
-
-function splitNalUnits(data: Uint8Array): Uint8Array[] {
-  const [view, nalUnits] = [new DataView(data.buffer, data.byteOffset), [] as Uint8Array[]];
-  for (let start = LENGTH_SIZE; start <= data.length;) {
-    const end = start + view.getUint32(start - LENGTH_SIZE);
-    nalUnits.push(data.subarray(start, end));
-    start = end + LENGTH_SIZE;
-  }
-  return nalUnits;
-}
-
-function joinNalUnits(nalUnits: Uint8Array[]): Uint8Array {
-  const data = new Uint8Array(nalUnits.reduce((size, nalUnit) => size + LENGTH_SIZE + nalUnit.length, 0));
-  let offset = 0;
-  for (const nalUnit of nalUnits) {
-    new DataView(data.buffer).setUint32(offset, nalUnit.length);
-    data.set(nalUnit, offset + LENGTH_SIZE);
-    offset += LENGTH_SIZE + nalUnit.length;
-  }
-  return data;
 }
