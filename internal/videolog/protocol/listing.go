@@ -162,20 +162,24 @@ func (l *Listing) ListMissing() []MissingRange {
 			run = l.runs[index]
 		}
 		if run.First > previous.Last+1 {
-			deletedUntil := min(max(previous.End, l.lastDeletion.Run.End), run.Start)
+			deletion, isCovered := l.lastDeletion, l.lastDeletion.Covers(l.request.Epoch, run.First-1, run.Start)
+			if !isCovered {
+				deletion = deletion.Merge(l.Retention.getCommittedDeletion(l.pendingCount))
+			}
+			deletedUntil := min(max(previous.End, deletion.Run.End), run.Start)
 			cause := cluster.CauseUnavailable
 			if l.pendingCount == 0 {
 				cause = cluster.CauseDataLost
 			}
 			deleted, end := clock.Interval{Start: previous.End, End: deletedUntil}, run.Start
 			// If deletion accounts for every missing sequence, the rest was never recorded.
-			if l.lastDeletion.Covers(l.request.Epoch, run.First-1, run.Start) {
+			if isCovered {
 				end = deletedUntil
 			}
 			start := deleted.Start
-			for _, part := range clock.SubtractIntervals(deleted, l.Retention.ListRetained(l.pendingCount, l.lastDeletion)) {
+			for _, part := range clock.SubtractIntervals(deleted, l.Retention.ListRetained(l.pendingCount, deletion)) {
 				missing = AppendMissing(missing, clock.Interval{Start: start, End: part.Start}, l.request.Interval, cause)
-				missing, start = AppendMissing(missing, part, l.request.Interval, l.lastDeletion.Cause), part.End
+				missing, start = AppendMissing(missing, part, l.request.Interval, deletion.Cause), part.End
 			}
 			missing = AppendMissing(missing, clock.Interval{Start: start, End: end}, l.request.Interval, cause)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // Retention tells a reader what the members that have not answered may still store. Another member's deletion does not:
@@ -12,6 +13,15 @@ import (
 type Retention struct {
 	Camera   *cluster.Camera
 	Settings cluster.Settings
+}
+
+// getCommittedDeletion stands in for the deletion of a silent member whose partners got only held video from repair, and
+// so have deleted nothing. It is zero without a retention, where expired video stays readable until its space is needed.
+func (r Retention) getCommittedDeletion(silentCount int) LastDeletion {
+	if silentCount == 0 || silentCount >= CopyCount || r.Camera == nil || r.Settings.Retention == 0 {
+		return LastDeletion{}
+	}
+	return LastDeletion{Run: segment.Run{End: r.Settings.ExpiryTime}, Cause: cluster.CauseExpired}
 }
 
 // ListRetained returns, ordered and disjoint, the times for which silentCount members may have video that is held or

@@ -63,3 +63,40 @@ func TestHoldWithinAGapIsAvailableWithoutOneMember(t *testing.T) {
 	listing.Retention.Camera.Holds[1].IsEmpty = false
 	require.Equal(t, cluster.CauseUnavailable, listing.ListMissing()[0].Cause, "no audit has seen the hold")
 }
+
+func TestVideoAroundAHoldIsExpiredIfItsOnlyAnsweringHolderHasDeletedNothing(t *testing.T) {
+	getInterval := func(start, end time.Duration) clock.Interval {
+		return clock.Interval{Start: clock.Time(start * time.Second), End: clock.Time(end * time.Second)}
+	}
+	expired := func(start, end time.Duration) protocol.MissingRange {
+		return protocol.MissingRange{Interval: getInterval(start, end), Cause: cluster.CauseExpired}
+	}
+	unavailable := func(start, end time.Duration) protocol.MissingRange {
+		return protocol.MissingRange{Interval: getInterval(start, end), Cause: cluster.CauseUnavailable}
+	}
+	// Sequences 1 to 30 last from 100 s to 130 s. Repair has copied 11 to 20 to the member that answers.
+	all, copied := getInterval(100, 130), getInterval(110, 120)
+	for name, test := range map[string]struct {
+		retention, expiry, holdEnd time.Duration
+		silentCount                int
+		expected                   []protocol.MissingRange
+	}{
+		"expired":      {time.Hour, 200, 120, 1, []protocol.MissingRange{expired(100, 110), expired(120, 130)}},
+		"unexpired":    {time.Hour, 125, 120, 1, []protocol.MissingRange{expired(100, 110), expired(120, 125), unavailable(125, 130)}},
+		"held":         {time.Hour, 200, 125, 1, []protocol.MissingRange{expired(100, 110), unavailable(120, 125), expired(125, 130)}},
+		"two silent":   {time.Hour, 200, 120, 2, []protocol.MissingRange{unavailable(100, 110), unavailable(120, 130)}},
+		"no retention": {0, 200, 120, 1, []protocol.MissingRange{unavailable(100, 110), unavailable(120, 130)}},
+	} {
+		listing := protocol.NewListing(protocol.Request{Epoch: 1, Interval: all}, cluster.Epoch{},
+			protocol.Watermark{Sequence: 30, Start: all.Start, End: all.End}, 1+test.silentCount)
+		held := getInterval(110, test.holdEnd)
+		listing.Retention = protocol.Retention{
+			Camera:   &cluster.Camera{Holds: []cluster.Hold{{Interval: held, Stored: held}}},
+			Settings: cluster.Settings{Retention: test.retention, ExpiryTime: clock.Time(test.expiry * time.Second)},
+		}
+		listing.AddResponse("a", protocol.Response{
+			Status: protocol.StatusOK, Runs: []segment.Run{{Epoch: 1, First: 11, Last: 20, Start: copied.Start, End: copied.End}},
+		})
+		require.Equal(t, test.expected, listing.ListMissing(), name)
+	}
+}

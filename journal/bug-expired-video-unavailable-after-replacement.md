@@ -1,0 +1,12 @@
+# After a replacement, one silent machine made expired video unavailable
+
+**Found by** the operator tester, a model.
+
+**Symptom.** A removed camera had holds past the retention. After a record machine was replaced, each outage of the other holder made its segment list fail with 503, and turned the `expired` gaps around the holds into `unavailable` ones.
+
+**Cause.** A reader explained missing sequences only by an answering member's deletion watermark. Repair copies held segments and no watermark, and the new holder never deleted anything of that camera.
+
+**Fix.** With a retention and one silent member, the committed expiry time stands in for that member's watermark. Held and unexpired video stays `unavailable`. So does everything while two members are silent, or without a retention,
+where a silent member can still serve expired video. Both modes of the tester's script pass.
+
+**Test.** `TestVideoAroundAHoldIsExpiredIfItsOnlyAnsweringHolderHasDeletedNothing`.
