@@ -55,8 +55,10 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
 		planner: planner.NewState(),
 	}
-	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
-		c.planner.SetNode(node)
+	for _, node := range c.nodes { // The layout omits removed nodes, whose failure only the planner can detect.
+		if node.Role == cluster.RoleCapture {
+			c.planner.SetNode(node)
+		}
 	}
 	for _, camera := range c.cameras {
 		c.load.ReplaceCamera(nil, camera)

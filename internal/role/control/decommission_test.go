@@ -143,3 +143,18 @@ func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestNewLeaderNoticesThatARemovedCaptureNodeStops(t *testing.T) {
+	runHarness(t, 3, 2, 4, func(t *testing.T, h *harness) {
+		h.changeNodeState("capture-0", cluster.NodeDecommissioning)
+		h.advanceTime(time.Minute)
+		h.electLeader(h.clone())
+		h.advanceTime(time.Minute)
+		require.Contains(t, h.listWarningCodes(), "removed_node_running")
+		require.Zero(t, h.load.GetCameraCount("capture-0"))
+		delete(h.running, "capture-0")
+		h.advanceTime(time.Minute)
+		require.NotContains(t, h.listWarningCodes(), "removed_node_running")
+		require.NotZero(t, h.nodes["capture-0"].DownSince)
+	})
+}
