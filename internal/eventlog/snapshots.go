@@ -14,15 +14,27 @@ import (
 // snapshotCopyCount record machines store each snapshot. They need not be in the event group.
 const snapshotCopyCount = 2
 
-// ChooseSnapshotNodes returns random available record nodes on distinct machines.
+// ChooseSnapshotNodes returns random available record nodes on distinct machines, in distinct failure domains if possible.
 func (c *Client) ChooseSnapshotNodes() (names []string) {
-	nodes, isUsed := c.membership.ListSubset(cluster.RoleRecord), map[string]bool{}
-	for _, index := range rand.Perm(len(nodes)) {
-		if node := nodes[index]; node.IsAvailable() && !isUsed[node.Machine] && len(names) < snapshotCopyCount {
-			names, isUsed[node.Machine] = append(names, node.Name), true
+	nodes, usedMachines, usedDomains := c.membership.ListSubset(cluster.RoleRecord), map[string]bool{}, map[string]bool{}
+	for _, mayShareDomain := range []bool{false, true} {
+		for _, index := range rand.Perm(len(nodes)) {
+			if node := nodes[index]; node.IsAvailable() && len(names) < snapshotCopyCount && !usedMachines[node.Machine] &&
+				(mayShareDomain || !usedDomains[node.GetFailureDomain()]) {
+				names, usedMachines[node.Machine], usedDomains[node.GetFailureDomain()] = append(names, node.Name), true, true
+			}
 		}
 	}
 	return names
+}
+
+// CopySnapshots returns nil once the snapshots of records have all their copies on available nodes.
+func (c *Client) CopySnapshots(ctx context.Context, records []Record) error {
+	names := c.ChooseSnapshotNodes()
+	if len(names) < snapshotCopyCount {
+		return fmt.Errorf("%d record machines are available, and snapshots need %d", len(names), snapshotCopyCount)
+	}
+	return c.WriteSnapshots(ctx, names, snapshotCopyCount, records)
 }
 
 // WriteSnapshots stores the snapshots of records on the named nodes. It returns when requiredCount of them have

@@ -128,8 +128,7 @@ func (s *Store) copySnapshots(ctx context.Context, lastCopied *databaseKey) erro
 		if err != nil || len(records) == 0 {
 			return err
 		}
-		names := s.client.ChooseSnapshotNodes()
-		if err := s.client.WriteSnapshots(ctx, names, len(names), records); err != nil {
+		if err := s.client.CopySnapshots(ctx, records); err != nil {
 			return err
 		}
 		*lastCopied = makeSnapshotKey(eventlog.GetKey(&records[len(records)-1].Event))
