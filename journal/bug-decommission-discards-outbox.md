@@ -1,6 +1,6 @@
 # A decommission gave up unstored alerts and audit entries
 
-**Found by** a fixer, a model, by reading, and repeated on real processes. With two of three event databases unusable, `decommission` of a capture machine said
+**Found by** a fixer, a model, by reading, and by the operator tester, a model, on real processes. With two of three event databases unusable, `decommission` of a capture machine said
 "can be erased" while its outbox had unstored events. So did that of a gateway that reached no record node.
 
 **Cause.** Control waited only for a capture node's video, and a gateway reported nothing.

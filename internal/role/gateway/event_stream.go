@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -20,6 +21,7 @@ import (
 type eventStream struct {
 	server     *server
 	call       *request
+	cameras    []string // empty selects all
 	urgent     *feed.Subscription
 	sentCursor string
 	deliveries []feed.Delivery
@@ -160,8 +162,11 @@ func (e *eventStream) writeBulkBatch() error {
 	return e.requestBulkBatch()
 }
 
-// encodeIfVisible returns nil for an event of a site that the caller may not see.
+// encodeIfVisible returns nil for an event of a site that the caller may not see, or of cameras that it has not selected.
 func (e *eventStream) encodeIfVisible(event *cluster.Event) ([]byte, error) {
+	if e.namesOnlyOtherCameras(event) {
+		return nil, nil
+	}
 	encoded, err := e.server.encodeEvent(event)
 	if err != nil {
 		return nil, err
@@ -170,6 +175,16 @@ func (e *eventStream) encodeIfVisible(event *cluster.Event) ([]byte, error) {
 		return nil, nil
 	}
 	return encoded.text, nil
+}
+
+// namesOnlyOtherCameras filters a health event of several cameras, which has no Camera for the feed to match.
+func (e *eventStream) namesOnlyOtherCameras(event *cluster.Event) bool {
+	var health api.Health
+	if len(e.cameras) == 0 || event.Type != cluster.EventHealth || json.Unmarshal(event.Data, &health) != nil {
+		return false
+	}
+	return len(health.Cameras) > 0 &&
+		!slices.ContainsFunc(health.Cameras, func(id string) bool { return slices.Contains(e.cameras, id) })
 }
 
 func (e *eventStream) writeEvent(text []byte) error {

@@ -67,6 +67,7 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 		call.writer.Header().Set("X-Accel-Buffering", "no")
 		stream := &eventStream{
 			server: s, call: call, urgent: urgent, bulk: bulk, flow: s.openFlow(call), sendsState: input.State,
+			cameras: urgentFilter.Cameras,
 		}
 		defer stream.flow.Close()
 		return stream.run()

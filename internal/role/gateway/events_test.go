@@ -212,3 +212,20 @@ func TestFeedReportsChangeOfItsSites(t *testing.T) {
 	putUser(`["east"]`)
 	waitForSites(`["east"]`)
 }
+
+func TestCameraFilterAppliesToHealthEventsOfSeveralCameras(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	consumer := startConsumer(t, f.client, apiclient.EventOptions{Types: []string{api.EventHealth}, Cameras: []string{"a"}})
+	for _, cameras := range [][]string{{"b", "c"}, {"a", "b"}, nil} {
+		f.server.broadcastHealth(api.Health{Kind: "test", Cameras: cameras})
+	}
+	for _, expected := range [][]string{{"a", "b"}, nil} {
+		receiveMatch(t, consumer, func(health api.Health) bool {
+			if health.Kind == "test" {
+				require.Equal(t, expected, health.Cameras)
+			}
+			return health.Kind == "test"
+		})
+	}
+}
