@@ -19,7 +19,9 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/companion"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -75,6 +77,27 @@ func startStage(t *testing.T) *Stage {
 	stage := NewStage(Config{Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(stage.Close)
 	return stage
+}
+
+// runStageInVirtualTime has real companions, whose calls take no virtual time. They start before the virtual clock, which
+// does not advance while one of its goroutines reads a companion's standard error.
+func runStageInVirtualTime(t *testing.T, workerCount int, test func(*testing.T, *Stage)) {
+	processes := make([]*companion.Process, workerCount)
+	for index := range processes {
+		var err error
+		processes[index], err = companion.Start(t.Context(), Command)
+		require.NoError(t, err)
+	}
+	clocktest.Run(t, func(t *testing.T) {
+		stage := startStage(t)
+		stage.config.WorkerCount = workerCount
+		for _, process := range processes {
+			w := newWorker(stage)
+			w.process, stage.workers = process, append(stage.workers, w)
+			stage.group.Go(w.run)
+		}
+		test(t, stage)
+	})
 }
 
 func openStream(t *testing.T, stage *Stage) *testStream {
@@ -206,32 +229,32 @@ func TestCompanionThatCannotStartLeavesStreamsToFFmpeg(t *testing.T) {
 func TestOverloadShedsOnlyTheExpensiveStreams(t *testing.T) {
 	mediatest.UseCompanion(t)
 	frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=3:size=320x180", mediatest.H264))
-	stage := startStage(t)
-	stage.config.WorkerCount = 1
-	// The expensive streams together need twice the worker's time.
-	streams := []*testStream{openStream(t, stage)}
-	for range 10 {
-		streams = append(streams, openStream(t, stage))
-		streams[len(streams)-1].emitDelay = 40 * time.Millisecond
-	}
-	streams[0].decodeFrames(frames[:1])
-	for index, frame := range frames[1:] {
-		time.Sleep(40 * time.Millisecond)
-		for _, stream := range streams {
-			if index == 0 && stream != streams[0] {
-				stream.Decode(frames[0])
-			}
-			stream.Decode(frame)
+	runStageInVirtualTime(t, 1, func(t *testing.T, stage *Stage) {
+		// The expensive streams together need twice the worker's time.
+		streams := []*testStream{openStream(t, stage)}
+		for range 10 {
+			streams = append(streams, openStream(t, stage))
+			streams[len(streams)-1].emitDelay = 40 * time.Millisecond
 		}
-	}
-	var counts []int
-	for _, stream := range streams {
-		stream.waitUntil(func() bool { return stream.frameCount == len(frames) })
-		require.Equal(t, stream != streams[0], stream.skips[detector.SkipDecoderOverloaded] > 0)
-		counts = append(counts, len(stream.pictures))
-	}
-	require.Equal(t, 15, counts[0])
-	require.LessOrEqual(t, slices.Max(counts[1:])-slices.Min(counts[1:]), 3, counts)
+		streams[0].decodeFrames(frames[:1])
+		for index, frame := range frames[1:] {
+			time.Sleep(40 * time.Millisecond)
+			for _, stream := range streams {
+				if index == 0 && stream != streams[0] {
+					stream.Decode(frames[0])
+				}
+				stream.Decode(frame)
+			}
+		}
+		var counts []int
+		for _, stream := range streams {
+			stream.waitUntil(func() bool { return stream.frameCount == len(frames) })
+			require.Equal(t, stream != streams[0], stream.skips[detector.SkipDecoderOverloaded] > 0)
+			counts = append(counts, len(stream.pictures))
+		}
+		require.Equal(t, 15, counts[0])
+		require.LessOrEqual(t, slices.Max(counts[1:])-slices.Min(counts[1:]), 3, counts)
+	})
 }
 
 func TestLowerFrameRateIsNoLoss(t *testing.T) {
