@@ -69,7 +69,7 @@ func TestRepeatedReplacementRestartsItsUnregisteredNode(t *testing.T) {
 	config := m.ReadFile("m3/detect.yaml")
 	m.WriteFile("m3/detect.yaml", strings.ReplaceAll(config, m.subnet+".1:7300", m.subnet+".9:7300"))
 	m.RunFailing("start", "--directory", "m3", "--timeout", "1s")
-	require.NotZero(t, node.FindLockHolder(m.GetPath("m3/detect")))
+	clitest.WaitUntil(t, "the unregistered node runs", func() bool { return node.FindLockHolder(m.GetPath("m3/detect")) != 0 })
 
 	m.Run(append(replacement, "--timeout", "30s")...)
 	waitForAliveCount(t, admin, 3)

@@ -113,10 +113,21 @@ func TestExcessStaysWhileSpaceIsSpare(t *testing.T) {
 	})
 }
 
+func (f *fixture) getAvailableShare() float64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.disks[0].getAvailableShare()
+}
+
 func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
 	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
 		f.SetSpaceShort(false)
-		f.recordWithExcess(1, 88, 2)
+		last := uint64(88)
+		f.recordWithExcess(1, last, 2)
+		for f.getAvailableShare() >= excessEvictionShare { // The preallocated space depends on how appends were batched.
+			last++
+			f.recordWithExcess(last, last, 2)
+		}
 		var images []*vfs.Memory
 		random := rand.New(rand.NewPCG(1, 2))
 		f.faulty.SetFaults(vfs.Faults{SyncDelay: 10 * time.Millisecond})
@@ -131,9 +142,9 @@ func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
 		require.NotEmpty(t, images)
 		for _, image := range append(images, f.memory.Crash(random)) {
 			store := f.openOn(image)
-			store.requireRuns("a", makeRun(1, 88))
-			store.requireRuns("b", makeRun(1, 88))
-			store.requireStored("c", 60, 88)
+			store.requireRuns("a", makeRun(1, last))
+			store.requireRuns("b", makeRun(1, last))
+			store.requireStored("c", 60, last)
 			require.NoError(t, store.Close())
 		}
 	})

@@ -135,9 +135,14 @@ func startAppend(store *Store, item segment.Segment) <-chan error {
 func (f *fixture) appendRange(first, last uint64, size int, cameras ...string) {
 	f.t.Helper()
 	for sequence := first; sequence <= last; sequence++ {
-		var results []<-chan error
+		// A preemption between two appends would split their batch and move the ends of volumes, so nothing slow is there.
+		var items []segment.Segment
 		for _, camera := range cameras {
-			results = append(results, startAppend(f.Store, makeSegment(camera, sequence, size)))
+			items = append(items, makeSegment(camera, sequence, size))
+		}
+		var results []<-chan error
+		for _, item := range items {
+			results = append(results, startAppend(f.Store, item))
 		}
 		for index, result := range results {
 			err := <-result
