@@ -168,6 +168,7 @@ func (s *server) releaseHold(call *request, input *releaseHoldInput) (*noContent
 			"hold %q also keeps video from outside the sites of %s: ask an admin of all its sites to release it",
 			input.HoldID, call.principal.Name)
 	}
+	call.touchedSites = sites
 	return nil, s.control.ReleaseHold(call, camera.ID, input.HoldID)
 }
 

@@ -9,6 +9,8 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
@@ -46,6 +48,21 @@ func TestExportAcrossAMoveIsInTheAuditLogOfBothSites(t *testing.T) {
 		client := f.newClient(f.createToken("admin", site).Token)
 		clitest.WaitUntil(t, site+" has one entry", func() bool {
 			return len(listPages[api.AuditEntry](t, client, "/audit", "action=export_evidence_zip")) == 1
+		})
+	}
+}
+
+func TestReleaseOfAHoldAcrossAMoveIsInTheAuditLogOfBothSites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	admittedAt, _ := f.moveCamera()
+	hold := cluster.Hold{ID: "hold", Interval: clock.Interval{Start: admittedAt, End: f.getTime().Add(time.Minute)}}
+	require.NoError(t, f.server.control.PutHold(t.Context(), "a", hold))
+	require.NoError(t, f.client.ReleaseHold(t.Context(), "a", hold.ID))
+	for _, site := range []string{"east", "west"} {
+		client := f.newClient(f.createToken("admin", site).Token)
+		clitest.WaitUntil(t, site+" has one entry", func() bool {
+			return len(listPages[api.AuditEntry](t, client, "/audit", "action=release_hold")) == 1
 		})
 	}
 }
