@@ -22,3 +22,6 @@ They do copy the events that they shared with a removed node, but only the node 
 in one its copying has ended, and in the other it has the only copy of an alert. Every node that answers has the same state in both, so any rule that answers 200 in the first omits the alert in the second. No fix is possible
 without changing 62b128f.
 `TestEventsAreListedDuringAnUpgradeAfterADecommissionWhileOneMachineIsDown` is expected to fail.
+
+The operator tester, a model, got the same 503 after a `join --replace` during that upgrade. The empty database copies nothing under group version zero, so it counts in no read, and the 503 is right: the machine that is
+down can have the only copy of an event. A fix would copy from nodes of 62b128f in their protocol, and was not tried. `TestEventsAreListedDuringAnUpgradeAfterAReplacementWhileOneMachineIsDown` is expected to fail.

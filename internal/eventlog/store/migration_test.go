@@ -169,3 +169,21 @@ func TestEventsAreListedDuringAnUpgradeAfterADecommissionWhileOneMachineIsDown(t
 	_, err := c.Client.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
 	knownbug.ExpectFailure(t, "upgrade-after-decommission", func(t knownbug.T) { require.NoError(t, err) })
 }
+
+func TestEventsAreListedDuringAnUpgradeAfterAReplacementWhileOneMachineIsDown(t *testing.T) {
+	t.Parallel()
+	c := eventlogtest.NewCluster(t, 0)
+	c.IsControlDown.Store(true)
+	alert := eventlogtest.MakeAlert("first", clock.FromStd(time.Now()))
+	for _, name := range []string{"upgrading", "partner"} {
+		require.NoError(t, writeEvents(c.StartStore(name, store.Options{}), alert))
+	}
+	c.StartStore("replaced", store.Options{})
+	c.StopStore("replaced")
+	c.StartStore("replaced", store.Options{}) // Its disk is empty.
+	c.WaitUntilListed(alert.ID)
+
+	c.StopStore("upgrading")
+	_, err := c.Client.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
+	knownbug.ExpectFailure(t, "upgrade-after-decommission", func(t knownbug.T) { require.NoError(t, err) })
+}
