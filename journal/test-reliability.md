@@ -102,3 +102,23 @@ A random test that failed without load had [a cause in the product](bug-capture-
 A fixer, a model, ran the tests of session limits, refused streams, stops and credentials as 16 processes on four cores. 18 of 79 runs failed, and 31 of 62 with pauses of up to 0.9 s.
 Two tests dialed once and missed the handshake's 600 ms, one missed its 5 s, and one read a report between a yield and the end of its session.
 All now run on the virtual clock over in-memory connections, with the same limits, and 240 of 240 runs passed. For that, `rtsp.Options.DialSocket` is exported.
+
+## Random delays at locks and channels
+
+Repetition rarely hits a window of a millisecond. The same fixer, a model, therefore built the tests and `faircam` with a `-overlay` of the Go runtime that sleeps for up to 40 ms at random
+locks, `select`s and channel closes of this module, and yields there on a virtual clock. Some rounds also paused the test binary for up to 0.9 s.
+
+| failure | cause | fix |
+| --- | --- | --- |
+| The cheap stream of the decoder's overload test shed frames, in 15 of 90 runs on a busy host | The companions have a low priority. | A virtual clock with real companions: 120 of 120. |
+| No excess was evicted, in 1 of 183 runs | A preemption split a batch, which moved the ends of volumes and left over 5% available. | The test records until the disk is that full, and the helper builds segments before it appends. |
+| A page of events had no cursor | One of two members had listed an event that the other lacked yet. | The tests wait until each event is stored. |
+| A failover left no gap, in 4 runs with pauses | Probably a stall of the camera had given the successor a trial session. | The successor starts after the owner's death. |
+| No video after a forced decommission | Probably the holders were not yet known to be down, so they were not declared dead. | The test waits for that. |
+
+Not fixed, and seen only with pauses or with over five clusters on each core:
+
+- A record node that gets no answer from a slow leader within 0.5 s counts as having none, so the tests of a cut-off gateway got 200 instead of 503.
+- A trial after a stall of the camera changed the owner that the backup test expects, and a stall made a gateway take a former owner for silent.
+- After the loss of an owner and both holders, a part of the lost video had the cause `capture_failover` instead of `data_lost`, in one run. Probably the successor's first run began with the video
+  of an earlier trial and so spanned the hole, and `removeFoundVideo` took all of it for found.

@@ -24,9 +24,13 @@ openssl pkeyutl -verify -pubin -inkey cluster.pem -rawin -in signed -sigfile sig
 func TestExportListsItsGapAndVerifiesOffline(t *testing.T) {
 	t.Parallel()
 	started, admin := clitest.StartCluster(t, launcher.Options{})
+	// A running successor gets a trial session after any stall of the camera, and its failover then leaves no gap.
+	successor := started.GetNode("capture-1")
+	successor.Kill()
 	admin.AddCameras("Harbor")
 	admin.WaitForVideo(2 * time.Second)
-	started.GetNode(clitest.RunJSON[api.Camera](admin, "camera", "show", camera).Owner).Kill()
+	started.GetNode("capture-0").Kill()
+	require.NoError(t, successor.Start())
 	admin.WaitForVideo(5 * time.Second)
 
 	manifest := clitest.RunJSON[struct{ Manifest evidence.Manifest }](admin, "export", camera, "--start", "1h", "-o",

@@ -24,7 +24,13 @@ func TestVideoSurvivesTheLossOfItsOwnerAndBothHolders(t *testing.T) {
 	t.Parallel()
 	for name, endOutage := range map[string]func(*testing.T, clitest.Shell, *launcher.Node){
 		"holders return": func(t *testing.T, _ clitest.Shell, holder *launcher.Node) { require.NoError(t, holder.Start()) },
-		"holders are decommissioned": func(_ *testing.T, admin clitest.Shell, holder *launcher.Node) {
+		"holders are decommissioned": func(t *testing.T, admin clitest.Shell, holder *launcher.Node) {
+			// Only a decommission of a node that control knows to be down declares it dead.
+			clitest.WaitUntil(t, "the holder is down", func() bool {
+				return slices.ContainsFunc(clitest.RunJSON[api.Status](admin, "status").Nodes, func(node api.Node) bool {
+					return node.Name == holder.Name && !node.Alive
+				})
+			})
 			admin.Run("decommission", holder.Name, "--force", "--no-wait")
 		},
 	} {
