@@ -3,7 +3,7 @@
 A lead of the clients tester, a model, reproduced with Mosquitto: after the removal of one of two outputs with one broker and prefix, `PREFIX/status` said `online: false` while the other delivered.
 
 - **Cause:** the topic has no output name, and a connection has only one last will.
-- **Fix:** an output that is stored while another has the topic gets `PREFIX/status/NAME`. The choice is stored with it, so that no other change moves a topic.
+- **Fix:** an output that is stored while another has the topic gets `PREFIX/output_status/NAME`. With the type `status` under another topic, a subscriber to `PREFIX/#` still confused the two. The choice is stored with it, so that no other change moves a topic.
 - **Rejected:** refusing the second output, or moving every status, breaks programs of `050efbe`. Deriving the owner from the present outputs makes one's last will race with the other's `online`.
 - **Cost:** an optional field in the stored output, which a gateway of an earlier release ignores, and drops if it changes the output. A pair from before the upgrade keeps sharing the topic, and so do two names of one broker.
 - **Tests:** `TestOnlyOneOutputGetsTheStatusTopicOfABrokerAndPrefix`, `TestOutputWithNamedStatusLeavesTheSharedTopicAlone`.

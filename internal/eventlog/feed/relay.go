@@ -141,3 +141,10 @@ func (f *Feed) shedConsumersIfIsolated() {
 		}
 	}
 }
+
+// IsIsolated reports whether no path delivers the events of a capture node that may be running.
+func (f *Feed) IsIsolated() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isIsolated
+}

@@ -14,9 +14,13 @@ import (
 // so two that differ only in letter case, spacing or Unicode form are a typing error.
 type spellings map[string]string
 
+func foldName(name string) string {
+	return strings.ToLower(norm.NFKC.String(strings.Join(strings.Fields(name), " ")))
+}
+
 // checkName records name, and returns a problem if another spelling of it is in use.
 func (s spellings) checkName(location, name string) error {
-	key := strings.ToLower(norm.NFKC.String(strings.Join(strings.Fields(name), " ")))
+	key := foldName(name)
 	if used, exists := s[key]; exists && used != name {
 		return newFieldProblem(location, name,
 			fmt.Sprintf("%q is in use and differs only in letter case or spacing: use that spelling, or another name", used))
@@ -33,9 +37,9 @@ type cameraNames struct {
 	ids, sites     spellings
 }
 
-// checkCamera accepts the names that stored already has, so that cameras with conflicting names stay editable.
+// checkCamera accepts the names that stored has unless it is removed, so that cameras with conflicting names stay editable.
 func (n *cameraNames) checkCamera(id, site string, stored *cluster.Camera) error {
-	if stored.ID == id && stored.Spec.Site == site {
+	if stored.ID == id && stored.Spec.Site == site && stored.RemovedAt == 0 {
 		return nil
 	}
 	if n.ids == nil {
@@ -61,15 +65,21 @@ func (n *cameraNames) indexCameras() {
 	}
 }
 
-// checkGrantSites refuses a site that no camera has if cameras have another spelling of it.
+// checkGrantSites refuses a site that no camera has or had if cameras have another spelling of it. It accepts one that is
+// listed with that spelling, as the correction of a site's name requires in advance.
 func (s *server) checkGrantSites(sites []string) error {
 	names := cameraNames{cameras: s.cameras.List()}
 	names.indexCameras()
+	isKnown := func(site string) bool {
+		return slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {
+			return camera.Spec.Site == site ||
+				slices.ContainsFunc(camera.SiteHistory, func(former cluster.FormerSite) bool { return former.Site == site })
+		})
+	}
 	for index, site := range sites {
 		err := names.sites.checkName(fmt.Sprintf("body.sites[%d]", index), site)
-		if err != nil && !slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {
-			return camera.Spec.Site == site
-		}) {
+		used := names.sites[foldName(site)]
+		if err != nil && !isKnown(site) && (!slices.Contains(sites, used) || !isKnown(used)) {
 			return err
 		}
 	}

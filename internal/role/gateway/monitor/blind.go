@@ -27,6 +27,11 @@ type blindCamera struct {
 	reportedAt clock.Time
 }
 
+// hasSameCondition compares the site too, because only a site's own consumers get its events.
+func (c blindCamera) hasSameCondition(other blindCamera) bool {
+	return c.cause == other.cause && c.site == other.site
+}
+
 // blindTracker turns the capture nodes' lists of blind cameras into health events.
 type blindTracker struct {
 	cameras map[string]blindCamera
@@ -54,12 +59,12 @@ func (t *blindTracker) update(nodes []controlclient.NodeStatus, getCamera func(s
 		if _, isBlind := current[id]; !isBlind && hasMoved && exists && camera.RemovedAt == 0 &&
 			now.Sub(previous.reportedAt) < moveDelay {
 			current[id] = previous
-		} else if current[id].cause != previous.cause {
+		} else if !current[id].hasSameCondition(previous) {
 			t.addChange(id, previous, true, now.Std())
 		}
 	}
 	for id, blind := range current {
-		if t.cameras[id].cause != blind.cause {
+		if !t.cameras[id].hasSameCondition(blind) {
 			t.addChange(id, blind, false, now.Std())
 		}
 	}

@@ -51,3 +51,22 @@ func TestBlindCamerasAreGroupedBySiteAndSurviveAMove(t *testing.T) {
 	delete(blind, "east-2")
 	require.Equal(t, []string{"east no_substream [east-2] east-2 true"}, advance(3*time.Second))
 }
+
+func TestBlindCameraThatChangesItsSiteEndsInOneAndBeginsInTheOther(t *testing.T) {
+	var tracker blindTracker
+	var events []string
+	now := clock.Time(time.Hour)
+	nodes := []controlclient.NodeStatus{{Node: cluster.Node{Name: "a"}, Alive: true, Report: cluster.NodeReport{
+		Capture:  &cluster.CaptureReport{},
+		Analysis: &cluster.AnalysisReport{BlindCameras: map[string]cluster.BlindCause{"c0": cluster.BlindCovered}},
+	}}}
+	for _, site := range []string{"east", "east", "west", "west"} {
+		now = now.Add(groupingDelay)
+		for _, event := range tracker.update(nodes, func(id string) (cluster.Camera, bool) {
+			return cluster.Camera{ID: id, Owner: "a", Spec: cluster.CameraSpec{Site: site}}, true
+		}, now) {
+			events = append(events, fmt.Sprint(event.Site, " ", event.Healthy))
+		}
+	}
+	require.Equal(t, []string{"east false", "east true", "west false"}, events)
+}

@@ -1,6 +1,7 @@
 package output
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -75,6 +76,8 @@ type cameraQueue struct {
 	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
 	// those that failed. Each is nil if the last attempt was not such.
 	suspectSince, failingSince *timeMark
+	// endRefusalRetries makes the head, which is a retried refusal, a refusal again as soon as an attempt has failed.
+	endRefusalRetries context.CancelFunc
 }
 
 // getPriorityCount returns the number of messages that a new event waits for: the head, and those that are not refusals.
@@ -86,10 +89,37 @@ func (q *cameraQueue) getPriorityCount() int {
 	return count
 }
 
-// timeMark is an instant, and dispatcher.healthyDuration at that instant.
+// timeMark is an instant, and the durations of dispatcher.healthy and dispatcher.working at that instant.
 type timeMark struct {
-	time            time.Time
-	healthyDuration time.Duration
+	time                             time.Time
+	healthyDuration, workingDuration time.Duration
+}
+
+// successRecord measures the time in which the receiver is known to have worked: the sum of the intervals between two
+// successes in which no camera began to fail or recovered.
+type successRecord struct {
+	lastSuccess   time.Time
+	duration      time.Duration
+	hasNewFailure bool // since lastSuccess
+}
+
+// addAttempt takes the mark of a camera's consecutive failures, and returns it as of after this attempt.
+func (r *successRecord) addAttempt(isSuccess bool, since, now *timeMark) *timeMark {
+	if !isSuccess {
+		r.hasNewFailure = r.hasNewFailure || since == nil
+		return cmp.Or(since, now)
+	}
+	if since == nil && !r.hasNewFailure && !r.lastSuccess.IsZero() {
+		r.duration += now.time.Sub(r.lastSuccess)
+	}
+	r.hasNewFailure, r.lastSuccess = false, now.time
+	return nil
+}
+
+// hasWorkedSince reports whether the receiver has worked for maxBlockedDuration since start, and still does.
+func (r *successRecord) hasWorkedSince(start time.Time, durationAtStart time.Duration) bool {
+	return min(time.Since(start), r.duration-durationAtStart) >= maxBlockedDuration &&
+		time.Since(r.lastSuccess) < maxBlockedDuration
 }
 
 // dispatcher sends one output's messages with a queue for each camera. A camera has one attempt in flight, and slots
@@ -109,12 +139,10 @@ type dispatcher struct {
 	queues                     map[queueKey]*cameraQueue
 	healthOrder                healthOrder
 	pendingCount, failingCount int
-	// lastPromptSuccess is the end of the latest attempt that succeeded within slowAttemptDuration.
-	lastPromptSuccess time.Time
-	// healthyDuration is the time in which the receiver is known to have worked: the sum of the intervals between two
-	// prompt successes in which no camera became suspect or recovered.
-	healthyDuration time.Duration
-	hasNewSuspect   bool // since lastPromptSuccess
+	// healthy counts an attempt of slowAttemptDuration or more as a failure, and working does not.
+	healthy, working successRecord
+	// latestSuccessStart is the latest start of an attempt that has succeeded.
+	latestSuccessStart time.Time
 }
 
 func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Event) error,
@@ -130,7 +158,7 @@ func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Even
 
 // queueMessage calls added.finish once the event is delivered or refused. It does not block.
 func (d *dispatcher) queueMessage(added pendingMessage) {
-	cameras := listHealthCameras(added.event)
+	cameras := added.event.ListHealthCameras()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.pendingCount++; len(cameras) > 0 {
@@ -150,7 +178,9 @@ func (d *dispatcher) insertMessage(added pendingMessage) {
 	}
 	index := len(queue.messages)
 	if !added.isRefusal {
-		index = queue.getPriorityCount()
+		if index = queue.getPriorityCount(); queue.endRefusalRetries != nil {
+			queue.endRefusalRetries()
+		}
 	}
 	queue.messages = slices.Insert(queue.messages, index, added)
 	if len(queue.messages) == 1 {
@@ -192,13 +222,20 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 			backlogCount = queue.getPriorityCount()
 		}
 		isOverflowing := d.isBlockedSince(queue.suspectSince) && backlogCount > maxBlockedCount
+		retryContext, endRetries := context.WithCancel(d.ctx)
+		if queue.endRefusalRetries = nil; head.isRefusal {
+			if queue.endRefusalRetries = endRetries; queue.getPriorityCount() > 1 {
+				endRetries()
+			}
+		}
 		d.mutex.Unlock()
 		err := errBacklog
 		if head.isUnneeded != nil && head.isUnneeded() {
 			err = nil
 		} else if !isOverflowing {
-			err = d.deliverMessage(queue, head.event)
+			err = d.deliverMessage(retryContext, queue, head.event)
 		}
+		endRetries()
 		if err != nil && d.ctx.Err() == nil {
 			d.refuse(head.event, err)
 		}
@@ -221,18 +258,20 @@ func (d *dispatcher) runQueue(queue *cameraQueue) {
 	}
 }
 
-func (d *dispatcher) newMark() *timeMark { return &timeMark{time.Now(), d.healthyDuration} }
-
-// isBlockedSince reports whether the receiver has worked for maxBlockedDuration since mark, and still does.
-func (d *dispatcher) isBlockedSince(mark *timeMark) bool {
-	return mark != nil && min(time.Since(mark.time), d.healthyDuration-mark.healthyDuration) >= maxBlockedDuration &&
-		time.Since(d.lastPromptSuccess) < maxBlockedDuration
+func (d *dispatcher) newMark() *timeMark {
+	return &timeMark{time.Now(), d.healthy.duration, d.working.duration}
 }
 
-// deliverMessage repeats its attempts until one succeeds, or returns the error that makes event a refusal.
-func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) error {
+// isBlockedSince reports whether the receiver has been healthy for maxBlockedDuration since mark, and still is.
+func (d *dispatcher) isBlockedSince(mark *timeMark) bool {
+	return mark != nil && d.healthy.hasWorkedSince(mark.time, mark.healthyDuration)
+}
+
+// deliverMessage repeats its attempts until one succeeds, or returns the error that makes event a refusal. The end of
+// retryContext allows no further attempt after a failure.
+func (d *dispatcher) deliverMessage(retryContext context.Context, queue *cameraQueue, event *cluster.Event) error {
 	key := getQueueKey(event)
-	if delay := d.history.getRetryDelay(key); delay > 0 { // The receiver replied so to an earlier worker.
+	if delay := d.history.getRetryDelay(key); delay > 0 { // The receiver replied so to an earlier message or worker.
 		d.mutex.Lock()
 		d.setFailing(queue, true)
 		d.mutex.Unlock()
@@ -257,7 +296,7 @@ func (d *dispatcher) deliverMessage(queue *cameraQueue, event *cluster.Event) er
 		} else if isFinal {
 			return err
 		}
-		if !concurrency.Sleep(d.ctx, delay) || isFinal { // The camera's next message obeys Retry-After too.
+		if !concurrency.Sleep(retryContext, delay) || isFinal { // The camera's next message obeys Retry-After too.
 			return err
 		}
 	}
@@ -302,27 +341,25 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.setFailing(queue, err != nil)
-	if err == nil {
-		queue.failingSince = nil
-	} else if queue.failingSince == nil {
-		queue.failingSince = d.newMark()
+	queue.failingSince = d.working.addAttempt(err == nil, queue.failingSince, d.newMark())
+	queue.suspectSince = d.healthy.addAttempt(err == nil && time.Since(start) < slowAttemptDuration, queue.suspectSince,
+		d.newMark())
+	if err == nil && start.After(d.latestSuccessStart) {
+		d.latestSuccessStart = start
 	}
-	if err == nil && time.Since(start) < slowAttemptDuration {
-		if queue.suspectSince == nil && !d.hasNewSuspect && !d.lastPromptSuccess.IsZero() {
-			d.healthyDuration += time.Since(d.lastPromptSuccess)
-		}
-		queue.suspectSince, d.hasNewSuspect, d.lastPromptSuccess = nil, false, time.Now()
-	} else if queue.suspectSince == nil {
-		queue.suspectSince, d.hasNewSuspect = d.newMark(), true
-	}
-	return d.isBlockedSince(queue.failingSince), err
+	// A slow receiver can time out because of its queue, unless it has confirmed a later attempt meanwhile.
+	mayBeOverloaded := (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errProxyTimeout)) &&
+		d.latestSuccessStart.Sub(start) < slowAttemptDuration
+	since := queue.failingSince
+	return d.isBlockedSince(since) ||
+		since != nil && !mayBeOverloaded && d.working.hasWorkedSince(since.time, since.workingDuration), err
 }
 
 // hasPromptSuccessAfter reports whether an attempt that began after start has succeeded within slowAttemptDuration.
 func (d *dispatcher) hasPromptSuccessAfter(start time.Time) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.lastPromptSuccess.Sub(start) > slowAttemptDuration
+	return d.healthy.lastSuccess.Sub(start) > slowAttemptDuration
 }
 
 func (d *dispatcher) acquireSlot(slots chan struct{}) bool {

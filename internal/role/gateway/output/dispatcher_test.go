@@ -373,3 +373,57 @@ func TestRetriedRefusalsNeitherDelayNorDisplaceNewAlerts(t *testing.T) {
 func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
 	d.queueMessage(pendingMessage{event: event, finish: finish})
 }
+
+func TestFailingMessageBecomesARefusalAtASlowReceiver(t *testing.T) {
+	for _, test := range []struct {
+		latency time.Duration
+		hangs   bool
+	}{{1200 * time.Millisecond, false}, {5 * time.Second, false}, {1200 * time.Millisecond, true}} {
+		clocktest.Run(t, func(t *testing.T) {
+			r := startReceiver(t, func(ctx context.Context, camera string) error {
+				if concurrency.Sleep(ctx, test.latency); camera != "failing" {
+					return nil
+				} else if test.hangs {
+					<-ctx.Done()
+					return ctx.Err()
+				}
+				return errors.New("HTTP 500")
+			})
+			r.addMessage(&cluster.Event{Camera: "failing"}, func() {})
+			for range 20 {
+				r.raiseAlerts(2, time.Second)
+				time.Sleep(5 * time.Second)
+			}
+			r.stop()
+			require.Equal(t, 1, r.refusedCount)
+		})
+	}
+}
+
+func TestRetriedRefusalThatStillFailsDelaysNoNewAlert(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		const refusalCount = 3
+		refusedIDs := make(chan string, refusalCount)
+		queues := newDispatcher(t.Context(), func(_ context.Context, event *cluster.Event) error {
+			if event.ID != "new" {
+				return errors.New("HTTP 500")
+			}
+			return nil
+		}, func(event *cluster.Event, _ error) { refusedIDs <- event.ID })
+		for index := range refusalCount {
+			queues.queueMessage(pendingMessage{event: &cluster.Event{ID: fmt.Sprint(index)}, isRefusal: true, finish: func() {}})
+		}
+		for index := range refusalCount {
+			time.Sleep(20 * time.Second)
+			require.Empty(t, refusedIDs, "it is repeated while nothing waits")
+			finished := make(chan struct{})
+			queues.addMessage(&cluster.Event{ID: "new"}, func() { close(finished) })
+			select {
+			case <-finished:
+			case <-time.After(slowAttemptDuration):
+				require.FailNow(t, "the new alert waits")
+			}
+			require.Equal(t, fmt.Sprint(index), <-refusedIDs)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package output
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,6 +63,14 @@ func (s *Service) shouldDeliver(ctx context.Context) bool {
 		isFirst = isFirst && (!report.HasOutputs || peers[index].Name > name)
 	}
 	return isDelivering || isFirst
+}
+
+// mayHaveSuccessor reports whether this gateway reaches neither control nor the alerts, in a cluster that has another.
+func (s *Service) mayHaveSuccessor() bool {
+	return !s.control.IsConnected() && s.options.Feed.IsIsolated() &&
+		slices.ContainsFunc(s.control.ListNodes(cluster.RoleGateway), func(peer cluster.Node) bool {
+			return peer.Name != s.options.Name && peer.State != cluster.NodeRemoved
+		})
 }
 
 // pollPeer copies a gateway's progress. The report of an unreachable one is empty.

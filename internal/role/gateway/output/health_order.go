@@ -1,12 +1,5 @@
 package output
 
-import (
-	"encoding/json"
-
-	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/cluster"
-)
-
 // healthOrder keeps the order of the health events that name one camera. An event of several cameras is in none of
 // their queues, where it would make their alerts wait for each other. So an event enters its queue only when the earlier
 // events of its cameras are in that queue or have finished. The dispatcher's mutex guards it.
@@ -29,18 +22,6 @@ type healthEntry struct {
 	waitCount int
 	// sameQueueSuccessors wait until this entry is in its queue, and otherQueueSuccessors until it has finished.
 	sameQueueSuccessors, otherQueueSuccessors []*healthEntry
-}
-
-// listHealthCameras returns the cameras that a health event names, and nil for another event.
-func listHealthCameras(event *cluster.Event) []string {
-	if event.Type != cluster.EventHealth {
-		return nil
-	} else if event.Camera != "" {
-		return []string{event.Camera}
-	}
-	var health api.Health
-	_ = json.Unmarshal(event.Data, &health) // Invalid data names no camera.
-	return health.Cameras
 }
 
 // addMessage calls enqueue for message now, or once it no longer waits for an event of one of cameras.

@@ -90,7 +90,7 @@ func TestEveryHealthEventFinishesInTheOrderOfEachOfItsCameras(t *testing.T) {
 			recordEvent := func(event *cluster.Event, _ error) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				for _, camera := range listHealthCameras(event) {
+				for _, camera := range event.ListHealthCameras() {
 					actual[camera] = append(actual[camera], event.ID)
 				}
 			}

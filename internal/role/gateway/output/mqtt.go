@@ -26,6 +26,8 @@ const (
 	clientIDLength = 23
 	// statusType is the type of the retained message that says whether a gateway is connected.
 	statusType = "status"
+	// namedStatusType replaces it for an output with HasNamedStatus.
+	namedStatusType = "output_status"
 	// willTimeOffset dates a connection's last will after its online status, also for a subscriber that parses only
 	// milliseconds. The broker stores the will at the connection's start, so it cannot have the time of the end.
 	willTimeOffset = time.Millisecond
@@ -38,6 +40,7 @@ type brokerSender struct {
 	topicPrefix string
 	// statusTopic is empty for a test message.
 	statusTopic string
+	statusType  cluster.EventType
 	connecting  singleflight.Group
 	lifetime    context.Context
 	cancel      context.CancelFunc
@@ -56,9 +59,9 @@ func newBrokerSender(stored definition, target *url.URL) *brokerSender {
 		topicPrefix: getTopicPrefix(target),
 	}
 	if stored.HasNamedStatus {
-		b.statusTopic = b.topicPrefix + "/" + statusType + "/" + stored.Name
+		b.statusType, b.statusTopic = namedStatusType, b.topicPrefix+"/"+namedStatusType+"/"+stored.Name
 	} else if stored.ID != "" {
-		b.statusTopic = b.topicPrefix + "/" + statusType
+		b.statusType, b.statusTopic = statusType, b.topicPrefix+"/"+statusType
 	}
 	b.lifetime, b.cancel = context.WithCancel(context.Background())
 	return b
@@ -88,7 +91,7 @@ func needsNamedStatus(stored definition, spec api.OutputSpec, definitions []defi
 }
 
 func (b *brokerSender) buildStatus(isOnline bool, timestamp time.Time) publication {
-	event := &cluster.Event{Type: statusType, ID: rand.Text(), Time: clock.FromStd(timestamp)}
+	event := &cluster.Event{Type: b.statusType, ID: rand.Text(), Time: clock.FromStd(timestamp)}
 	outgoing, _ := buildMessage(event, "", fmt.Appendf(nil, `{"online":%t}`, isOnline)) // The data is valid JSON.
 	return publication{topic: b.statusTopic, payload: outgoing.body, isRetained: true}
 }

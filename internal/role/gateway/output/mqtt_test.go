@@ -86,8 +86,9 @@ func TestTopicKeepsEmptySiteLevel(t *testing.T) {
 func TestOutputWithNamedStatusLeavesTheSharedTopicAlone(t *testing.T) {
 	broker, publications := startBrokerSender(t, definition{ID: "id", Name: "east", HasNamedStatus: true}, true)
 	require.NoError(t, broker.connect(t.Context()))
-	require.Equal(t, []string{"will faircam/status/east", "faircam/status/east"},
-		[]string{(<-publications).topic, (<-publications).topic})
+	will, online := <-publications, <-publications
+	require.Equal(t, []string{"will faircam/output_status/east", "faircam/output_status/east"}, []string{will.topic, online.topic})
+	require.Contains(t, string(will.payload), `"type":"output_status"`)
 }
 
 func TestOnlyOneOutputGetsTheStatusTopicOfABrokerAndPrefix(t *testing.T) {

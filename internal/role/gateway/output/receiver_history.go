@@ -1,8 +1,6 @@
 package output
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,12 +13,12 @@ type receiverHistory struct {
 	mutex sync.Mutex
 	// retryTimes has the end of each queue's Retry-After.
 	retryTimes map[queueKey]time.Time
-	// confirmedAlerts has the alerts that the receiver confirmed last, by camera.
-	confirmedAlerts map[string][]*cluster.Event
+	// confirmedAlerts has the alerts that the receiver confirmed last.
+	confirmedAlerts recentAlerts
 }
 
 func newReceiverHistory() *receiverHistory {
-	return &receiverHistory{retryTimes: map[queueKey]time.Time{}, confirmedAlerts: map[string][]*cluster.Event{}}
+	return &receiverHistory{retryTimes: map[queueKey]time.Time{}}
 }
 
 func (h *receiverHistory) setRetryDelay(key queueKey, delay time.Duration) {
@@ -43,16 +41,11 @@ func (h *receiverHistory) getRetryDelay(key queueKey) time.Duration {
 func (h *receiverHistory) addConfirmedAlert(event *cluster.Event) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.confirmedAlerts[event.Camera] = appendRecentAlert(h.confirmedAlerts[event.Camera], event)
+	h.confirmedAlerts.addAlert(event)
 }
 
-func (h *receiverHistory) copyConfirmedAlerts() map[string][]*cluster.Event {
+func (h *receiverHistory) copyConfirmedAlerts() recentAlerts {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return maps.Clone(h.confirmedAlerts)
-}
-
-// appendRecentAlert returns a new slice of the last recentAlertCount alerts.
-func appendRecentAlert(recent []*cluster.Event, event *cluster.Event) []*cluster.Event {
-	return append(slices.Clip(recent[max(len(recent)+1-recentAlertCount, 0):]), event)
+	return h.confirmedAlerts.clone()
 }

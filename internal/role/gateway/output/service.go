@@ -48,6 +48,8 @@ type Service struct {
 	options      Options
 	control      *controlclient.Client
 	isDelivering atomic.Bool
+	// isCutOff is mayHaveSuccessor, except in tests.
+	isCutOff func() bool
 	// followedName is the gateway that delivered at the last poll. Only Run uses it.
 	followedName string
 
@@ -62,6 +64,7 @@ type Service struct {
 func NewService(options Options, control *controlclient.Client) *Service {
 	s := &Service{options: options, control: control, progress: map[string]progress{}}
 	s.ownProgress, s.peerProgress = map[string]progress{}, map[string]progress{}
+	s.isCutOff = s.mayHaveSuccessor
 	getProgressMethod.Handle(options.Server, rpc.FromGateway, s.reportProgress)
 	options.Metrics.MustRegister(collector{s})
 	return s

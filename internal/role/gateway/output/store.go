@@ -38,7 +38,7 @@ type definition struct {
 	FirstCursor string
 	// The refusals before RetryBefore are sent again, and those before DismissBefore are given up.
 	RetryBefore, DismissBefore clock.Time
-	// HasNamedStatus selects the MQTT topic PREFIX/status/NAME, because another output has PREFIX/status.
+	// HasNamedStatus selects the MQTT topic PREFIX/output_status/NAME, because another output has PREFIX/status.
 	HasNamedStatus bool `json:",omitempty"`
 
 	revision int64

@@ -84,6 +84,8 @@ func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error
 	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge,
 		status == http.StatusUnprocessableEntity:
 		err = fmt.Errorf("%w with HTTP %d", errRejected, status)
+	case status == http.StatusBadGateway, status == http.StatusGatewayTimeout:
+		err = fmt.Errorf("%w: HTTP %d", errProxyTimeout, status)
 	default:
 		err = fmt.Errorf("the receiver replied with HTTP %d", status)
 	}

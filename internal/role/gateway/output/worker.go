@@ -20,8 +20,6 @@ import (
 const (
 	// maxPendingCount events of one output wait in memory. Further ones wait in the event group.
 	maxPendingCount = 1 << 15
-	// recentAlertCount alerts of each camera are compared with a new one.
-	recentAlertCount = 8
 	// idleInterval is how often an output without events advances its cursor and checks its connection.
 	idleInterval     = time.Second
 	errorLogInterval = time.Minute
@@ -37,8 +35,8 @@ type worker struct {
 	cancel      context.CancelFunc
 	startedAt   clock.Time
 	logThrottle rate.Sometimes
-	// recentAlerts has the alerts that were queued last, by camera. Only the subscription's goroutine uses it.
-	recentAlerts map[string][]*cluster.Event
+	// recentAlerts has the alerts that were queued last. Only the subscription's goroutine uses it.
+	recentAlerts recentAlerts
 
 	mutex    sync.Mutex
 	progress progress
@@ -121,9 +119,13 @@ func (w *worker) run() {
 	}
 }
 
-// maintainConnection connects before the first event, so that a broker that is down is visible without one.
+// maintainConnection connects before the first event, so that a broker that is down is visible without one. A gateway that
+// is cut off connects only for an event: it would take the MQTT session from its successor, which has the same client ID.
 func (w *worker) maintainConnection() {
 	for isRunning := true; isRunning; isRunning = concurrency.Sleep(w.ctx, idleInterval) {
+		if w.service.isCutOff() {
+			continue
+		}
 		err := w.sender.connect(w.ctx)
 		w.updateProgress(func(*progress) { w.connectionError = err })
 		if err != nil {
@@ -183,11 +185,10 @@ func (w *worker) addUnlessLinked(event *cluster.Event) bool {
 	if event.Alert == nil {
 		return true
 	}
-	recent := w.recentAlerts[event.Camera]
-	if slices.ContainsFunc(recent, func(sent *cluster.Event) bool { return cluster.MatchOnsets(event, sent) }) {
+	if w.recentAlerts.hasMatch(event) {
 		return false
 	}
-	w.recentAlerts[event.Camera] = appendRecentAlert(recent, event)
+	w.recentAlerts.addAlert(event)
 	return true
 }
 

@@ -3,6 +3,8 @@ package output
 import (
 	"context"
 	"encoding/json"
+	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +19,7 @@ import (
 )
 
 func TestOnlyAnAlertThatMatchesASentOneIsOmitted(t *testing.T) {
-	w := &worker{recentAlerts: map[string][]*cluster.Event{}}
+	w := &worker{}
 	var sent []bool
 	for index, node := range []string{"owner", "standby", "owner", "owner"} {
 		onset := clock.Time(time.Hour).Add(time.Duration(index) * cluster.MaxOnsetDifference)
@@ -99,4 +101,48 @@ func TestRetryOmitsRefusalsThatTheOutputNoLongerSelects(t *testing.T) {
 	w.retryRefusals(refusals)
 	require.Len(t, sentIDs, 1)
 	require.Equal(t, "selected", <-sentIDs)
+}
+
+func TestLateAlertsOfAReturningNodeAreOmitted(t *testing.T) {
+	w := &worker{}
+	addAlert := func(camera, node string, index int) bool {
+		onset := clock.Time(time.Hour).Add(time.Duration(index) * time.Minute)
+		return w.addUnlessLinked(&cluster.Event{
+			ID: node + onset.String(), Camera: camera, Time: onset, Alert: &cluster.Alert{Node: node, Onset: onset},
+		})
+	}
+	for _, node := range []string{"successor", "former owner"} {
+		for index := range 100 {
+			require.Equal(t, node == "successor", addAlert("a", node, index))
+		}
+	}
+	for index := range recentAlertCount {
+		addAlert(strconv.Itoa(index%1000), "other", index)
+	}
+	require.Len(t, w.recentAlerts.byCamera["a"], minCameraAlertCount)
+	require.False(t, addAlert("a", "former owner", 99))
+}
+
+type countingSender struct {
+	fixedSender
+	connectCount atomic.Int32
+}
+
+func (s *countingSender) connect(context.Context) error {
+	s.connectCount.Add(1)
+	return nil
+}
+
+func TestCutOffGatewayDoesNotReconnectWithoutAnEvent(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		service, receiver, healTime := newUnconnectedService(), &countingSender{}, time.Now().Add(time.Minute)
+		service.isCutOff = func() bool { return time.Now().Before(healTime) }
+		w := replaceWorker(t, service, nil, "http://receiver", nil)
+		w.sender = receiver
+		go w.maintainConnection()
+		time.Sleep(time.Until(healTime) - idleInterval/2)
+		require.Zero(t, receiver.connectCount.Load())
+		time.Sleep(idleInterval)
+		require.Positive(t, receiver.connectCount.Load())
+	})
 }
