@@ -13,3 +13,5 @@
 **The same kind,** from that tester's reading, each with a test that fails without its fix. A transposed YOLOv8 export has YOLOX's shape without the objectness column, and missed everyone. It is now refused if the
 class count is known or is COCO's; with other classes and no names the two cannot be told apart (`TestTransposedYOLOv8OutputIsRefused`). After a firewall lost its state, each idle connection
 to the server cost a timeout of its own; a failed request now closes them all (`TestTimeoutClosesEveryIdleConnectionToTheServer`).
+
+The clients tester, a model, then showed that the class count ignored `--inference-labels`, which is a server's only source of names. It now counts too, and the same test shows it.

@@ -39,8 +39,11 @@ type wireTensor struct {
 	Data json.RawMessage `json:"data,omitempty"`
 }
 
-// refusalError is a response with an error status. The same pictures may succeed in another request.
-type refusalError struct{ error }
+// refusalError is a response with an error status, or a connection that the server closed instead. The same pictures may succeed in another request.
+type refusalError struct {
+	error
+	hasStatus bool
+}
 
 // client is a Runner that speaks the HTTP/REST form of the Open Inference Protocol.
 type client struct {
@@ -218,7 +221,11 @@ func (c *client) sendRequest(ctx context.Context, target *url.URL, header http.H
 	response, err := c.http.Do(request)
 	if err != nil {
 		c.http.CloseIdleConnections() // Each of them could cost another timeout.
-		return nil, fmt.Errorf("%w: check --inference-url and that the server is running", err)
+		err = fmt.Errorf("%w: check --inference-url and that the server is running", err)
+		if isConnectionClosed(ctx, err) {
+			err = &refusalError{error: err}
+		}
+		return nil, err
 	}
 	defer response.Body.Close()
 	contents, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxSize))
@@ -227,7 +234,7 @@ func (c *client) sendRequest(ctx context.Context, target *url.URL, header http.H
 			response.StatusCode, contents)
 		// An overloaded server would take the same request later, and more requests would make it worse.
 		if response.StatusCode != http.StatusTooManyRequests && response.StatusCode <= http.StatusNotImplemented {
-			err = &refusalError{err}
+			err = &refusalError{error: err, hasStatus: true}
 		}
 		return nil, err
 	}
@@ -242,4 +249,12 @@ func (c *client) sendRequest(ctx context.Context, target *url.URL, header http.H
 		return nil, fmt.Errorf("response of %s is not protocol JSON of at most %d bytes: %w", target.Redacted(), maxSize, err)
 	}
 	return binaryData, nil
+}
+
+// isConnectionClosed reports whether err of http.Client.Do is neither a timeout nor a failed dial. The status of a server that
+// refuses a request without reading its body can be lost to the failed write.
+func isConnectionClosed(ctx context.Context, err error) bool {
+	requestError, _ := errors.AsType[*url.Error](err)
+	operationError, isOperation := errors.AsType[*net.OpError](err)
+	return ctx.Err() == nil && !requestError.Timeout() && (!isOperation || operationError.Op != "dial")
 }

@@ -118,10 +118,12 @@ func (m *Model) recordFailure(err error) error {
 // detectBatch sets the result of each task, and reports whether all have succeeded.
 func (m *Model) detectBatch(ctx context.Context, state *modelState, batch []task) bool {
 	err := m.runBatch(ctx, state, batch)
-	if _, isRefusal := errors.AsType[*refusalError](err); isRefusal && len(batch) > 1 {
+	if refusal, isRefusal := errors.AsType[*refusalError](err); isRefusal && len(batch) > 1 {
 		half := (len(batch) + 1) / 2
 		if m.detectBatch(ctx, state, batch[:half]) {
-			state.maxBatchSize.Store(min(state.maxBatchSize.Load(), int64(len(batch)-1)))
+			if refusal.hasStatus { // Servers also close connections that have been idle.
+				state.maxBatchSize.Store(min(state.maxBatchSize.Load(), int64(len(batch)-1)))
+			}
 			return m.detectBatch(ctx, state, batch[half:])
 		}
 	}
@@ -140,7 +142,7 @@ func (m *Model) runBatch(ctx context.Context, state *modelState, batch []task) e
 	isBGR := m.layout.ChannelOrder == OrderBGR || m.layout.ChannelOrder != OrderRGB && assumed.isBGR
 	decoding := decoderInput{
 		pictureCount: len(batch), inputSize: state.input.computeSize(batch[0].picture.Size), minConfidence: 1,
-		labelCount: len(state.Labels),
+		labelCount: len(state.Labels), configuredLabelCount: len(m.layout.Labels),
 	}
 	var areas []image.Rectangle
 	for _, next := range batch {

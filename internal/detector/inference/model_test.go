@@ -45,6 +45,7 @@ type fakeServer struct {
 	outputs           []Tensor // for one picture
 	hidesOutputs      bool     // in its metadata
 	refusesBinary     bool     // as MLServer does
+	closesOnRefusal   bool     // so that the client can fail to write the body before it reads the status
 	refusesJSONOutput bool     // as Triton does for FP16
 	maxBatchSize      int      // as Triton does; zero is no limit
 
@@ -66,6 +67,9 @@ func (s *fakeServer) serveInference(w http.ResponseWriter, r *http.Request) {
 		body, request.binaryData = body[:length], body[length:]
 	}
 	if json.Unmarshal(body, &request) != nil || s.maxBatchSize > 0 && request.Inputs[0].Shape[0] > s.maxBatchSize {
+		if s.closesOnRefusal {
+			panic(http.ErrAbortHandler)
+		}
 		http.Error(w, `{"error":"invalid request"}`, http.StatusBadRequest)
 		return
 	}
@@ -355,10 +359,33 @@ func TestBinaryTensorsAreTriedAgainAfterRefusal(t *testing.T) {
 	}
 }
 
+func TestClosedConnectionIsARefusalOfTheEncodingOrBatchSize(t *testing.T) {
+	for _, server := range []*fakeServer{{refusesBinary: true}, {maxBatchSize: 1}} {
+		server.outputs, server.closesOnRefusal = []Tensor{suppressedOutput}, true
+		model := server.start(t, Layout{})
+		for range 9 {
+			for _, result := range model.Detect(t.Context(), []detector.Input{makeRedInput(), makeRedInput()}) {
+				require.NoError(t, result.Err)
+				require.Len(t, result.Detections, 1)
+			}
+		}
+		server.refusesBinary, server.maxBatchSize = false, 0
+		model.Detect(t.Context(), []detector.Input{makeRedInput(), makeRedInput()})
+		require.Equal(t, 2, server.requests[len(server.requests)-1].Inputs[0].Shape[0], "the batch size is not lowered")
+	}
+}
+
 func TestTransposedYOLOv8OutputIsRefused(t *testing.T) {
-	output := makeRows(cellCount, 84, map[int][]float32{5: {80, 46, 32, 36, 0.8}, cellCount - 1: {112, 112, 30, 30}})
-	model := (&fakeServer{outputs: []Tensor{output}}).start(t, Layout{})
-	require.ErrorContains(t, model.Detect(t.Context(), []detector.Input{makeRedInput()})[0].Err, "no objectness")
+	detectPerson := func(columnCount int, labels ...string) detector.Result {
+		output := makeRows(cellCount, columnCount, map[int][]float32{5: {80, 46, 32, 36, 0.8, 0.9}, cellCount - 1: {112, 112, 30, 30}})
+		model := (&fakeServer{outputs: []Tensor{output}}).start(t, Layout{Labels: labels})
+		return model.Detect(t.Context(), []detector.Input{makeRedInput()})[0]
+	}
+	require.ErrorContains(t, detectPerson(84).Err, "no objectness")
+	require.ErrorContains(t, detectPerson(84, "person").Err, "no objectness")
+	require.ErrorContains(t, detectPerson(7, "person", "train", "bag").Err, "no objectness")
+	require.Len(t, detectPerson(8, "person", "train", "bag").Detections, 1)
+	require.Len(t, detectPerson(85, "person").Detections, 1)
 }
 
 // A firewall that has lost its state drops the packets of every established connection.

@@ -33,6 +33,8 @@ type decoderInput struct {
 	inputSize     image.Point
 	minConfidence float32
 	labelCount    int
+	// configuredLabelCount is that of --inference-labels, which can name only the first classes.
+	configuredLabelCount int
 }
 
 func makeCornerBox(left, top, right, bottom float32, scale image.Point) detector.Box {
@@ -104,7 +106,7 @@ func decodeYOLOX(in decoderInput) ([]object, error) {
 	}
 	// In an export with decode_in_inference, the last row's center is near the right edge and not near zero.
 	if output.Values[len(output.Values)-output.Shape[2]] > float32(in.inputSize.X)/2 {
-		if classCount := cmp.Or(in.labelCount, len(cocoLabels)); output.Shape[2] == 4+classCount {
+		if classCount := output.Shape[2] - 4; classCount == cmp.Or(in.labelCount, len(cocoLabels)) || classCount == in.configuredLabelCount {
 			return nil, in.newLayoutError(fmt.Sprintf("%d classes leave no objectness, as in a transposed YOLOv8 export", classCount))
 		}
 		return decodeYOLOv5(in)
