@@ -17,3 +17,6 @@ A cloned machine has the original's certificate, so it is still refused only whi
 one-session cameras and sent alerts to webhooks. Before, `duplicate_node` had stopped it. A control node now tells a revoked peer the address that is registered for its name, and the node exits if that is another.
 A node that is only revoked keeps spooling, since that can be a mistake. The status no longer names the returned machine. Second, a repeated `join --replace` revoked the first attempt's nodes, which kept running with their
 old certificates. It now restarts them. `TestRepeatedReplacementRestartsItsUnregisteredNode` and the end of the first test fail without these fixes.
+
+**The control node stayed.** The next operator tester, a model, found that a replaced machine's control node never exited, and advised `recover-quorum` in its log. The check ran only beside a running etcd member.
+It now also runs while the member starts. The first test fails without that, and the tester's script prints OK. The cost is one connection a second to each peer during a control node's start.

@@ -44,7 +44,7 @@ func TestReplacedMachineCannotUseItsNamesAgain(t *testing.T) {
 		isReplaced := member.Machine == "m3" && member.Role != "detect"
 		require.Equal(t, isReplaced, strings.HasPrefix(member.Address, m.subnet+".4:"), member.Name)
 	}
-	for _, role := range []string{"record", "capture"} {
+	for _, role := range []string{"record", "capture", "control"} {
 		// A node unlocks its directory before it prints its error.
 		clitest.WaitUntil(t, "the replaced "+role+" node has exited and named its replacement", func() bool {
 			return node.FindLockHolder(m.GetPath("m3/"+role)) == 0 &&

@@ -94,7 +94,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	c.cancel, c.router = cancel, newRouter(lifetime, c.listControlAddresses()[0])
 	c.group.Go(func() { c.sendHeartbeats(lifetime) })
 	c.group.Go(func() { c.watchView(lifetime) })
-	c.group.Go(func() { c.watchForReplacement(lifetime) })
+	c.group.Go(func() { WatchForReplacement(lifetime, env, c.takeRefusingAddresses) })
 	c.group.Go(func() { c.persistView(lifetime, persistedRevision, persistedWallOffset) })
 
 	waitContext := ctx

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
 const (
@@ -111,6 +112,9 @@ func (f startFacts) chooseAction() (startAction, string) {
 
 // Start returns once the member is a voter of a cluster that has a leader.
 func (m *Manager) Start(ctx context.Context) (*Member, error) {
+	watchContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go controlclient.WatchForReplacement(watchContext, m.env.GetControlEnvironment(), m.listPeerAddresses)
 	startedAt, lastWithoutQuorum := time.Now(), time.Now()
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	for {
