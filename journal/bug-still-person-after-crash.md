@@ -44,3 +44,7 @@ after the restart, alerted and become background then alerted a second time (`Te
 `TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting`. `TestStillPersonInTheFirstPictureAlerts` and `TestCopyFindsAStillPersonAfterAChangeOfLightingAndDirection` are expected failures.
 
 After that fix, a part of a train that had arrived during the outage still raised one false alert, on five of six such cameras. It has no test.
+
+**Where an object has left.** The history tester, a model, found that a still person is missed where a train or a crate of the saved background has left during the outage. The person and the uncovered floor are one region,
+whose outline is that of a departed object, so it becomes background. No copy has ever shown that floor, so there the analyzer knows as little as at a first start, and no fix was tried.
+`TestCopyFindsAStillPersonWhereATrainHasLeft` is the expected failure.
