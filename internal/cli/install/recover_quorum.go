@@ -27,7 +27,7 @@ type recoverQuorumResult struct {
 func (r recoverQuorumResult) String() string {
 	return fmt.Sprintf(
 		"%s leads, as the only control node. A former control node that returns discards its log and joins "+
-			"again.\nDecommission the lost machines, and join new control machines until there are three.\n", r.Leader)
+			"again.\nJoin new machines until three have control, then decommission each lost one once it is down.\n", r.Leader)
 }
 
 // Run asks the control node of this machine, which must be running, to continue without the others.
