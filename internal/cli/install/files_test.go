@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/enrollment"
 	"github.com/faircam/faircam/internal/cluster/node"
 )
 
@@ -34,4 +36,16 @@ func TestDisksOfAKeptConfigurationGetTheNewUserID(t *testing.T) {
 			require.Equal(t, expected, node.GetOwnerID(info), path)
 		}
 	}
+}
+
+func TestReplacementMovesARoleAfterAnotherRoleHasMoved(t *testing.T) {
+	options := MachineOptions{Layout: Layout{Directory: t.TempDir()}, Address: "10.0.0.2", findsAddress: true}
+	for role, address := range map[cluster.Role]string{cluster.RoleRecord: "10.0.0.1:7320", cluster.RoleGateway: "10.0.0.2:7340"} {
+		content := fmt.Appendf(nil, "{machine: m, advertise: %q, listen: %[1]q}", address)
+		require.NoError(t, os.WriteFile(options.getConfigPath(role), content, 0o600))
+	}
+	require.NoError(t, options.adoptInstalledIdentity())
+	values := options.selectUpdatedValues(cluster.RoleRecord, enrollment.Membership{})
+	require.Equal(t, "10.0.0.2:7320", values["advertise"])
+	require.Contains(t, values, "listen")
 }
