@@ -77,7 +77,7 @@ func TestPublisherHasUnstoredEventsUntilThoseOfItsOutboxAreStored(t *testing.T) 
 	t.Parallel()
 	c := eventlogtest.NewCluster(t, 0)
 	crashed := c.StartPublisher("capture-0")
-	require.False(t, crashed.HasUnstoredEvents())
+	c.WaitUntil(func() bool { return !crashed.HasUnstoredEvents() }) // It is true while the outbox is being written.
 	crashed.Publish(eventlogtest.MakeAlert("unstored", 1))
 	require.True(t, crashed.HasUnstoredEvents())
 	restarted, _ := startAfterCrash(t, c, "*[0-9]")
