@@ -26,6 +26,8 @@ type InventoryQuery struct {
 	Holds  []clock.Interval `cbor:"3,keyasint,omitempty"`
 	// Revived bounds EpochInventory.Revived.
 	Revived clock.Interval `cbor:"4,keyasint,omitzero"`
+	// LostTail bounds EpochInventory.StoredInLostTail.
+	LostTail clock.Interval `cbor:"5,keyasint,omitzero"`
 }
 
 // EpochInventory is what one record node stores of an epoch, and what it has deleted of the epoch's camera.
@@ -51,6 +53,8 @@ type EpochInventory struct {
 	EvictedFrom clock.Time `cbor:"11,keyasint,omitempty"`
 	// Revived has the times within InventoryQuery.Revived of which the node stores every frame.
 	Revived []clock.Interval `cbor:"12,keyasint,omitempty"`
+	// StoredInLostTail has the times within InventoryQuery.LostTail of which the node stores every frame.
+	StoredInLostTail []clock.Interval `cbor:"13,keyasint,omitempty"`
 }
 
 // Record is the part of the control state that a record node keeps on its data disks.

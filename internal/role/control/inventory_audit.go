@@ -118,6 +118,7 @@ type epochInventory struct {
 	evictedUnexpired        clock.Interval // from EpochInventory.EvictedFrom
 	evictedRuns             []segment.Run  // the last of each member whose last deletion was an eviction
 	revived                 []clock.Interval
+	storedInLostTail        []clock.Interval
 }
 
 // runAudits applies a finished audit or starts a due one. If isAudited is true, every removal that was reported before
@@ -307,6 +308,7 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 			inventory := &epochInventory{isComplete: true}
 			query := controlclient.InventoryQuery{
 				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch), Revived: a.getRevivedBounds(),
+				LostTail: getLostTailBounds(camera, &epoch),
 			}
 			inventories[camera.ID][epoch.Number] = inventory
 			for _, name := range epoch.Nodeset {
@@ -355,6 +357,7 @@ func (i *epochInventory) addSilence(member string, isOverdue bool) {
 func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer controlclient.EpochInventory) {
 	i.hasSegments = i.hasSegments || answer.HasSegments
 	i.revived = append(i.revived, answer.Revived...)
+	i.storedInLostTail = append(i.storedInLostTail, answer.StoredInLostTail...)
 	i.runs = segment.MergeRuns(slices.Concat(i.runs, answer.Runs))
 	for index, held := range answer.Held[:min(len(answer.Held), len(query.Holds))] {
 		if i.held == nil {

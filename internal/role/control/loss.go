@@ -227,10 +227,22 @@ func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
 	return holds
 }
 
+// getLostTailBounds returns the interval that contains the lost tails from before epoch opened, or zero. A run of that epoch
+// can span part of one without storing it, if its writer had received the camera for a while, as in a trial.
+func getLostTailBounds(camera *cluster.Camera, epoch *cluster.Epoch) (bounds clock.Interval) {
+	for _, loss := range camera.Losses {
+		if earlier, found := intersectIntervals(loss.Interval, clock.Interval{End: epoch.OpenedAt}); found && loss.IsAfterSeal {
+			bounds = uniteIntervals(bounds, earlier)
+		}
+	}
+	return bounds
+}
+
 // removeFoundVideo returns a camera's losses without the video that is stored again, as after the return of a disk.
 func removeFoundVideo(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
 	losses, previousEnd := camera.Losses, max(camera.AdmittedAt, camera.ExpiredBefore)
 	for _, epoch := range camera.Epochs {
+		stillLost := clock.SubtractIntervals(getLostTailBounds(camera, &epoch), clock.MergeIntervals(inventories[epoch.Number].storedInLostTail))
 		for index := 0; index < len(inventories[epoch.Number].runs) && len(losses) > 0; index++ {
 			run := inventories[epoch.Number].runs[index]
 			if run.First == 1 && !epoch.Import { // listMissingRuns may have started it this early.
@@ -242,7 +254,9 @@ func removeFoundVideo(camera *cluster.Camera, inventories map[uint32]*epochInven
 				run.Start = min(run.Start, previousEnd)
 			}
 			for _, part := range excludeImports(camera, &epoch, run.Interval()) {
-				losses = subtractInterval(losses, part)
+				for _, found := range clock.SubtractIntervals(part, stillLost) {
+					losses = subtractInterval(losses, found)
+				}
 			}
 		}
 		if !epoch.Import {

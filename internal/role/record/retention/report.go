@@ -13,8 +13,8 @@ import (
 // usageBucketCount makes a bucket about as large as a volume of a node with one disk.
 const usageBucketCount = 32
 
-// maxRevivedRunCount bounds the answer for a camera with packet loss.
-const maxRevivedRunCount = 1000
+// maxStoredPartCount bounds the answer for a camera with packet loss.
+const maxStoredPartCount = 1000
 
 // AddToReport sets the fields from which control computes the expiry time, confirms holds and starts audits. It is
 // safe for concurrent use.
@@ -39,7 +39,8 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 			Deleted:         deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
 			EvictedFrom: eviction.Start,
 		}
-		answers[index].Revived = f.listRevivedParts(query)
+		answers[index].Revived = f.listStoredParts(query, query.Revived)
+		answers[index].StoredInLostTail = f.listStoredParts(query, query.LostTail)
 		for _, hold := range query.Holds {
 			answers[index].Held = append(answers[index].Held, f.findStoredPart(query, hold))
 		}
@@ -47,12 +48,11 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 	return answers
 }
 
-func (f *Follower) listRevivedParts(query controlclient.InventoryQuery) (parts []clock.Interval) {
-	bounds := query.Revived
+func (f *Follower) listStoredParts(query controlclient.InventoryQuery, bounds clock.Interval) (parts []clock.Interval) {
 	if bounds.End == 0 {
 		return nil
 	}
-	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, bounds, maxRevivedRunCount) // It never fails.
+	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, bounds, maxStoredPartCount) // It never fails.
 	for _, run := range runs {
 		if run.Interval().Overlaps(bounds) {
 			parts = append(parts, clock.Interval{Start: max(run.Start, bounds.Start), End: min(run.End, bounds.End)})
