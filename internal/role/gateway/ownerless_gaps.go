@@ -48,7 +48,8 @@ func (s *server) announceUnrecorded(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { gaps.runChecks(ctx) })
-	s.cameras.AnnounceUnrecorded(ctx, func(change api.Health) {
+	isCutOff := func() bool { return !s.control.IsConnected() && !s.viewCheck.ConfirmWithPeers() }
+	s.cameras.AnnounceUnrecorded(ctx, isCutOff, func(change api.Health) {
 		s.broadcastHealth(change)
 		gaps.handleChange(change)
 	})

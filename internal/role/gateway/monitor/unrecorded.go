@@ -26,11 +26,21 @@ type unrecordedTracker struct {
 }
 
 // AnnounceUnrecorded calls onHealth when cameras have not been recorded for longer than a failover takes, and when that
-// ends, until ctx ends.
-func (c *Cameras) AnnounceUnrecorded(ctx context.Context, onHealth func(api.Health)) {
+// ends, until ctx ends. While isCutOff, the silence of a capture node says nothing about its cameras.
+func (c *Cameras) AnnounceUnrecorded(ctx context.Context, isCutOff func() bool, onHealth func(api.Health)) {
+	announceUnrecorded(ctx, c.getClusterCoverage, isCutOff, onHealth)
+}
+
+func announceUnrecorded(ctx context.Context, getCoverage func() api.Coverage, isCutOff func() bool,
+	onHealth func(api.Health)) {
 	var tracker unrecordedTracker
 	for concurrency.Sleep(ctx, coveragePollInterval) {
-		for _, change := range tracker.update(c.getClusterCoverage()) {
+		coverage := getCoverage()
+		if isCutOff() {
+			tracker.firstSeen = nil
+			continue
+		}
+		for _, change := range tracker.update(coverage) {
 			onHealth(change)
 		}
 	}

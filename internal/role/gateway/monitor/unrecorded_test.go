@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
 
 func TestUnrecordedCamerasAreAnnouncedOnceAfterAFailoverHadTime(t *testing.T) {
@@ -22,4 +24,29 @@ func TestUnrecordedCamerasAreAnnouncedOnceAfterAFailoverHadTime(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"2 cameras_not_recording east [a] false", "4 cameras_not_recording east [a] true"}, events)
+}
+
+// The capture nodes' reports are missing from one poll before the gateway notices the partition until one after its end.
+func TestCutOffGatewayNeitherBeginsNorEndsAnOutage(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		const cutPoll, healPoll = 5, 20
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var events []string
+		poll := 0
+		announceUnrecorded(ctx, func() api.Coverage {
+			cameras := []string{"failed"}
+			switch poll++; {
+			case poll >= cutPoll && poll <= healPoll:
+				cameras = append(cameras, "unreported")
+			case poll > healPoll+1:
+				cameras = nil
+				cancel()
+			}
+			return api.Coverage{Time: time.Now(), Groups: []api.CoverageGroup{{Kind: api.NotRecording, Cameras: cameras}}}
+		}, func() bool { return poll > cutPoll && poll < healPoll }, func(event api.Health) {
+			events = append(events, fmt.Sprint(poll, event.Cameras, event.Healthy))
+		})
+		require.Equal(t, []string{"3 [failed] false", "22 [failed] true"}, events)
+	})
 }
