@@ -22,7 +22,9 @@ with more than half of the video, so balanced racks keep their reserve. In one r
 
 Its cost: where some video has both copies in that domain and some has one, the bound is too low, and more stays unexpired, up to what the domain would keep alone. Third copies after a rack's outage still count, as they take space in balanced racks.
 
-If recording goes on, the rack of 40 MB takes a copy of every new segment, and evicts. With and without this change, about 200 of 313 segments then had one copy in the full first rack, under a `storage_alarm`. A second rack needs the space of the first.
-
 The tests are `TestThirdCopiesInANewRackExpireNothing` and `TestEqualRacksWithoutARetentionKeepAMachineInReserve`. The new video of `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention` had a copy only in the new rack,
 which is what a third copy looks like. It now has its other copy in the first rack, with the same assertion.
+
+**Still open** as `small-rack-expires-video`: a new rack that is too small for one copy of the stored video. Keeping the first rack's limit for it was the attempt above, and it broke the placement in two racks
+(see `bug-unequal-racks-keep-too-much.md`). The expiry time is one instant for the cluster, so the small rack gets space for new video only once everything older than its contents has expired.
+`TestThirdCopiesThatFillASmallRackExpireNothing` is expected to fail.

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -17,7 +16,8 @@ type domainBucket struct {
 }
 
 // computeBudgetExpiry returns the expiry time of a cluster without a retention: the earliest after which the held and
-// unexpired video fits the cluster's limit, or fits one failure domain's limit without its third copies.
+// unexpired video fits the cluster's limit, or fits one failure domain's limit without its third copies. The other
+// domains never get more than one copy's share of the cluster's limit, so they have space for their copy of new video.
 func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
 	limit := int64(c.computeDiskSpaceLimit())
 	if limit == 0 {
@@ -44,7 +44,8 @@ func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
 	fitsOneDomain := func() bool {
 		for domain, domainLimit := range domainLimits {
 			// Video outside the domain is a second or third copy, so two copies of all take at least the greater of these.
-			if max(domainBytes[domain], placement.CopyCount*(totalBytes-domainBytes[domain])) <= int64(domainLimit) {
+			twiceOutsideBytes := placement.CopyCount * (totalBytes - domainBytes[domain])
+			if max(domainBytes[domain], twiceOutsideBytes) <= int64(domainLimit) && twiceOutsideBytes <= limit {
 				return true
 			}
 		}
@@ -55,12 +56,6 @@ func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
 		addBytes(buckets[0].domain, -buckets[0].Bytes)
 	}
 	return expiryTime
-}
-
-// computeKeptBytes returns the highest disk space limit of any subset of the machines, so an added one cannot lower it.
-// Admission's limit can fall only at the third machine, which starts the reserve, and at the second failure domain.
-func computeKeptBytes(nodes map[string]cluster.Node) float64 {
-	return slices.Max(append(slices.Collect(maps.Values(computeDomainLimits(nodes))), computeSubsetLimit(nodes)))
 }
 
 // computeDomainLimits returns the disk space limit that each failure domain would have alone.
@@ -81,6 +76,7 @@ func computeDomainLimits(nodes map[string]cluster.Node) map[string]float64 {
 	return limits
 }
 
+// computeSubsetLimit returns admission's disk space limit, unless the reserve that starts at a third machine lowers it.
 func computeSubsetLimit(nodes map[string]cluster.Node) float64 {
 	space := findDiskSpaceLimit(placement.NewTopology(nodes).ComputeLimits(0))
 	return max(space.MachineAmount, space.MinimalAmount)
@@ -97,7 +93,7 @@ func (c *controller) computeDiskSpaceLimit() float64 {
 			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
 		}
 	}
-	limit := computeKeptBytes(c.listPermanentNodes())
+	limit := computeSubsetLimit(c.listPermanentNodes())
 	if hasFailedDisk {
 		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
 	}

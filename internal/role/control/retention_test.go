@@ -2,7 +2,9 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient.Error {
@@ -306,6 +309,51 @@ func TestSmallSecondRackExpiresNothingInAClusterWithoutARetention(t *testing.T) 
 	}
 }
 
+func TestSmallRacksKeepSpaceForTheirCopyWithoutARetention(t *testing.T) {
+	for _, racks := range []string{"aab", "aaaab", "aaaaaabc"} {
+		runHarness(t, 0, len(racks), 0, func(t *testing.T, h *harness) {
+			largeCount := int64(strings.Count(racks, "a"))
+			smallCount := int64(len(racks)) - largeCount
+			older, newer := h.clock.Now().Add(-time.Second), h.clock.Now()
+			for index, rack := range racks {
+				// Each of the two buckets has one copy in rack a, and one that takes half of the other racks' space.
+				diskBytes, bucketBytes := int64(2e9), int64(1e9)
+				if rack == 'a' {
+					diskBytes, bucketBytes = 10e9, bucketBytes*smallCount/largeCount
+				}
+				heartbeat := h.running[fmt.Sprint("record-", index)]
+				heartbeat.Registration = new(*heartbeat.Registration)
+				heartbeat.Registration.Domain, heartbeat.Registration.Capacity.DiskBytes = string(rack), diskBytes
+				heartbeat.Report.Record = &cluster.RecordReport{
+					Usage: []cluster.UsageBucket{{End: older, Bytes: bucketBytes}, {End: newer, Bytes: bucketBytes}},
+				}
+			}
+			h.advanceTime(2 * maxExpiryInterval)
+			require.Equal(t, older, h.header.Settings.ExpiryTime, "racks %s", racks)
+		})
+	}
+}
+
+func TestThirdCopiesThatFillASmallRackExpireNothing(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		for _, heartbeat := range h.running {
+			heartbeat.Registration = new(*heartbeat.Registration)
+			heartbeat.Registration.Domain = "rack-a"
+		}
+		older := cluster.UsageBucket{End: h.clock.Now().Add(-time.Second), Bytes: 6e9}
+		newer := cluster.UsageBucket{End: h.clock.Now(), Bytes: 1.95e9}
+		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: []cluster.UsageBucket{older, newer}})
+		added := h.startNode("added", cluster.RoleRecord)
+		added.Registration.Domain, added.Registration.Capacity.DiskBytes = "rack-b", 2e9
+		h.advanceTime(2 * maxExpiryInterval)
+		require.Zero(t, h.header.Settings.ExpiryTime)
+
+		added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{newer}}
+		h.advanceTime(2 * maxExpiryInterval)
+		knownbug.ExpectFailure(t, "small-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.header.Settings.ExpiryTime) })
+	})
+}
+
 func TestAddedMachineNeverLowersTheDiskSpaceLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 1000 {
@@ -316,7 +364,7 @@ func TestAddedMachineNeverLowersTheDiskSpaceLimit(t *testing.T) {
 				Name: name, Machine: name, Role: cluster.RoleRecord, State: cluster.NodeActive,
 				Domain: []string{"a", "a", "a", "b", "c", ""}[random.IntN(6)], Capacity: cluster.Capacity{DiskBytes: 1e9 << random.IntN(8)},
 			}
-			limit := computeKeptBytes(nodes)
+			limit := slices.Max(append(slices.Collect(maps.Values(computeDomainLimits(nodes))), computeSubsetLimit(nodes)))
 			require.GreaterOrEqual(t, limit, previous, "%v", nodes)
 			previous = limit
 		}

@@ -1,0 +1,18 @@
+# Without a retention, unequal racks had both copies in one rack
+
+**Found by** the history tester, a model. It was a regression of the fix in `bug-small-machine-expires-video.md`.
+
+**Symptom.** With racks of 6, 1 and 1 record machines, the small racks filled up, and new video was acknowledged with both copies in the large one. With that rack down, up to 48 of the newest 60 segments got 503.
+With racks of 2 and 1, the small rack evicted instead, and about 200 of 313 unexpired segments had one copy.
+
+**Cause.** The limit for expiry was the highest of the cluster's and of each rack's alone, for ever. So the small racks filled with unexpired video, and placement avoids full nodes.
+
+**Fix.** A rack's own limit counts only while the video outside that rack is at most one copy's share of the cluster's limit. The small racks then never have more unexpired video than the cluster's limit gives them.
+
+**Rejected.** Applying a rack's limit only to video from before the second rack joined needs that time in the control state. Repair would still fill the small rack with third copies, so new video would go to one rack for a whole history.
+
+**Cost.** A second rack that is too small for the stored video expires the rest again, as in `050efbe` (`small-rack-expires-video`).
+
+**Test.** `TestSmallRacksKeepSpaceForTheirCopyWithoutARetention`.
+
+In one real run each, the tester's racks of 6, 1 and 1 served all 60 segments without the large rack, and its racks of 4 and 1 acknowledged 0 of 791 segments in one rack (406 of 782 before).
