@@ -16,9 +16,9 @@ type Retention struct {
 }
 
 // getCommittedDeletion stands in for the deletion of a silent member whose partners got only held video from repair, and
-// so have deleted nothing. It is zero without a retention, where expired video stays readable until its space is needed.
+// so have deleted nothing.
 func (r Retention) getCommittedDeletion(silentCount int) LastDeletion {
-	if silentCount == 0 || silentCount >= CopyCount || r.Camera == nil || r.Settings.Retention == 0 {
+	if silentCount == 0 || silentCount >= CopyCount || r.Camera == nil {
 		return LastDeletion{}
 	}
 	return LastDeletion{Run: segment.Run{End: r.Settings.ExpiryTime}, Cause: cluster.CauseExpired}

@@ -85,7 +85,8 @@ func TestVideoAroundAHoldIsExpiredIfItsOnlyAnsweringHolderHasDeletedNothing(t *t
 		"unexpired":    {time.Hour, 125, 120, 1, []protocol.MissingRange{expired(100, 110), expired(120, 125), unavailable(125, 130)}},
 		"held":         {time.Hour, 200, 125, 1, []protocol.MissingRange{expired(100, 110), unavailable(120, 125), expired(125, 130)}},
 		"two silent":   {time.Hour, 200, 120, 2, []protocol.MissingRange{unavailable(100, 110), unavailable(120, 130)}},
-		"no retention": {0, 200, 120, 1, []protocol.MissingRange{unavailable(100, 110), unavailable(120, 130)}},
+		"no retention": {0, 125, 120, 1, []protocol.MissingRange{expired(100, 110), expired(120, 125), unavailable(125, 130)}},
+		"no expiry":    {0, 0, 120, 1, []protocol.MissingRange{unavailable(100, 110), unavailable(120, 130)}},
 	} {
 		listing := protocol.NewListing(protocol.Request{Epoch: 1, Interval: all}, cluster.Epoch{},
 			protocol.Watermark{Sequence: 30, Start: all.Start, End: all.End}, 1+test.silentCount)
