@@ -24,14 +24,16 @@ type RemoteHandle struct {
 	Nodes    []string `cbor:"3,keyasint"`
 }
 
-// remoteSpool is an import epoch that is sealed as empty from the start. Readers and repair therefore ignore its
-// segments, and it excludes no import.
+// remoteSpool is an import epoch that is sealed as empty from the start. Readers therefore ignore its segments,
+// repair copies them only for a decommission, and it excludes no import.
 type remoteSpool struct {
 	mutex sync.Mutex
 	// blockedEpoch is the writer's epoch when epoch was opened. Control replaces that if its nodeset is outdated.
 	blockedEpoch uint32
 	epoch        cluster.Epoch
 	lastSequence uint64
+	// leavingCount is the result of countLeavingMembers when epoch was opened.
+	leavingCount int
 }
 
 // StoreRemotely stores an unacknowledged plaintext segment on a write quorum of record nodes, for a writer that
@@ -58,9 +60,15 @@ func (s *Sender) IsBlocked(camera string) (isBlocked bool) {
 }
 
 // LoadRemotely returns the plaintext that StoreRemotely took. After ErrUnavailable a later call may succeed.
-func (s *Sender) LoadRemotely(ctx context.Context, camera string, handle RemoteHandle) (segment.Segment, error) {
-	id := segment.Header{Camera: camera, Epoch: handle.Epoch, Sequence: handle.Sequence, End: clock.MaxTime}
+func (s *Sender) LoadRemotely(ctx context.Context, cameraID string, handle RemoteHandle) (segment.Segment, error) {
+	id := segment.Header{Camera: cameraID, Epoch: handle.Epoch, Sequence: handle.Sequence, End: clock.MaxTime}
 	holders := protocol.ListMembers(s.control, cluster.Epoch{Nodeset: handle.Nodes})
+	camera, _ := s.control.GetCamera(cameraID)
+	if epoch, _ := camera.GetEpoch(handle.Epoch); slices.ContainsFunc(handle.Nodes, func(name string) bool {
+		return !slices.Contains(epoch.Nodeset, name) || !slices.Contains(holders, name)
+	}) { // The decommission of a holder has copied the segment to another member.
+		holders = append(holders, protocol.ListMembers(s.control, cluster.Epoch{Nodeset: epoch.ListOtherMembers(handle.Nodes)})...)
+	}
 	loaded, err := s.reader.readFromNodes(ctx, id, cluster.FormatEncrypted, holders, s.reader.hedgeBudget)
 	loaded.Epoch, loaded.Sequence = 0, 0
 	return loaded, err
@@ -78,7 +86,7 @@ func (s *Sender) allocateRemoteSequence(ctx context.Context, camera string) (clu
 	spool := value.(*remoteSpool)
 	spool.mutex.Lock()
 	defer spool.mutex.Unlock()
-	if spool.blockedEpoch != blockedEpoch {
+	if spool.blockedEpoch != blockedEpoch || s.countLeavingMembers(spool.epoch) > spool.leavingCount {
 		_, epoch, err := s.control.OpenImportEpoch(ctx, camera)
 		if err == nil {
 			_, err = s.control.CommitSeal(ctx, camera, epoch.Number, cluster.Seal{})
@@ -87,9 +95,20 @@ func (s *Sender) allocateRemoteSequence(ctx context.Context, camera string) (clu
 			return cluster.Epoch{}, 0, fmt.Errorf("open an epoch for the spool of camera %q: %w", camera, err)
 		}
 		spool.blockedEpoch, spool.epoch, spool.lastSequence = blockedEpoch, epoch, 0
+		spool.leavingCount = s.countLeavingMembers(epoch)
 	}
 	spool.lastSequence++
 	return spool.epoch, spool.lastSequence, nil
+}
+
+// countLeavingMembers counts the members whose decommission may not see a further segment.
+func (s *Sender) countLeavingMembers(epoch cluster.Epoch) (count int) {
+	for _, name := range epoch.Nodeset {
+		if member, _ := s.control.GetNode(name); member.IsLeaving() {
+			count++
+		}
+	}
+	return count
 }
 
 // copyToQuorum asks the members in turn, and one more after each failure or usefulAnswerTimeout.

@@ -43,6 +43,7 @@ type testCluster struct {
 	sessionCount    atomic.Int32
 	lastSession     atomic.Uint32
 	downNodes       sync.Map // by name, to its DownSince
+	leavingNodes    sync.Map // names of decommissioning nodes
 	reader          *videolog.Reader
 	latencies       atomic.Pointer[latencies]
 	replicaControls []*testControl
@@ -217,6 +218,9 @@ func (c *testControl) GetNode(name string) (cluster.Node, bool) {
 	peer := cluster.Node{Name: name, Machine: name, Address: name}
 	if downSince, isDown := c.downNodes.Load(name); isDown && name != c.name {
 		peer.DownSince = downSince.(clock.Time)
+	}
+	if _, isLeaving := c.leavingNodes.Load(name); isLeaving {
+		peer.State = cluster.NodeDecommissioning
 	}
 	return peer, true
 }

@@ -128,3 +128,16 @@ func TestOrderlyStopKeepsRecoveredSpoolFilesWhoseRecordNodesAreUnreachable(t *te
 		c.requireFramesAfterRestart(restarted, firstIndex, lastIndex)
 	})
 }
+
+func TestRemoteSpoolGetsOneNewEpochWhenAMemberIsDecommissioned(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, successor := startBlockedTakeover(t)
+		firstIndex := c.getFrameIndex()
+		time.Sleep(30 * time.Second)
+		epochCount := len(c.getCamera().Epochs)
+		c.leavingNodes.Store("record-4", true) // The new epoch has it too, which must not cause a further one.
+		time.Sleep(30 * time.Second)
+		require.Len(t, c.getCamera().Epochs, epochCount+1)
+		c.requireFramesAfterRestart(successor, firstIndex, c.getFrameIndex()-75)
+	})
+}

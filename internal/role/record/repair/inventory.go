@@ -151,8 +151,27 @@ func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Cam
 	r.memory = make(map[epochID]epochMemory, len(epochs))
 	for _, e := range epochs {
 		r.memory[e.getID()] = e.summarizeAnswers()
+		e.includeRemoteSpool()
 	}
 	return epochs, err
+}
+
+// includeRemoteSpool raises LastSequence to the last stored segment of an import that is sealed as empty, while a member
+// is decommissioning. A capture node may have no other copy of those segments. A member of an earlier release would not
+// copy them, so the decommission would never end.
+func (e *EpochInventory) includeRemoteSpool() {
+	if !e.Epoch.Import || !e.Epoch.IsFinal() || e.Epoch.Seal.LastSequence != 0 ||
+		!slices.ContainsFunc(e.Members, func(member Member) bool { return member.Node.State == cluster.NodeDecommissioning }) ||
+		slices.ContainsFunc(e.Members, func(member Member) bool {
+			return member.Presence == Answered && member.Node.FormatVersion < cluster.FormatVersion2
+		}) {
+		return
+	}
+	for _, member := range e.Members {
+		for _, run := range member.Inventory.Runs {
+			e.LastSequence = max(e.LastSequence, run.Last)
+		}
+	}
 }
 
 func (r *Repairer) newEpochInventory(camera string, epoch cluster.Epoch) *EpochInventory {

@@ -66,7 +66,7 @@ type EpochInventory struct {
 	Epoch   cluster.Epoch
 	Self    string
 	Members []Member // in the order of the nodeset
-	// LastSequence is the highest sequence known to be acknowledged.
+	// LastSequence is the highest sequence known to be acknowledged, or that includeRemoteSpool found.
 	LastSequence uint64
 	// Only RetainedSpans are copied.
 	RetainedSpans

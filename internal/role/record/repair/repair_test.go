@@ -300,3 +300,67 @@ func TestMemberThatCannotBeAskedIsReportedAndReplaced(t *testing.T) {
 		require.Contains(t, c.members["a"].repairer.GetReport().Failure, `get the inventory of node "b"`)
 	})
 }
+
+// putRemoteSpool stores sequences 1 to 20 on a and b, in an import that is sealed as empty.
+func (c *testCluster) putRemoteSpool() {
+	c.cameras["camera"] = cluster.Camera{ID: "camera", Epochs: []cluster.Epoch{
+		{Number: 1, Import: true, Nodeset: fourNodes[:3], Seal: &cluster.Seal{}},
+	}}
+	c.storeRange("camera", 1, 20, "a", "b")
+	for _, name := range fourNodes {
+		c.updateNode(name, func(n *cluster.Node) { n.FormatVersion = cluster.FormatVersion })
+	}
+}
+
+// decommissionMember stops a member as soon as it has left the nodeset of the camera.
+func (c *testCluster) decommissionMember(name string) {
+	c.updateNode(name, func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
+	require.Eventually(c.t, func() bool {
+		camera, _ := c.GetCamera("camera")
+		return !slices.Contains(camera.Epochs[0].Nodeset, name)
+	}, waitTimeout, 5*time.Millisecond)
+	c.killMember(name)
+}
+
+func TestDecommissionCopiesARemoteSpool(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putRemoteSpool()
+		c.startRepair(fourNodes...)
+		for _, name := range []string{"a", "b"} {
+			c.decommissionMember(name)
+			counts := c.countCopies("camera")
+			for sequence := uint64(1); sequence <= 20; sequence++ {
+				require.Equal(t, 2, counts[sequence], "copies of sequence %d without node %s", sequence, name)
+			}
+		}
+	})
+}
+
+func TestDecommissionOfADeadNodeCopiesARemoteSpool(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putRemoteSpool()
+		c.killMember("a")
+		c.updateNode("a", func(n *cluster.Node) { n.State, n.DeclaredDeadSince = cluster.NodeDecommissioning, n.DownSince })
+		c.startRepair(fourNodes[1:]...)
+		c.waitForCopies("camera", copyRange{1, 20, 2})
+	})
+}
+
+func TestExpiredRemoteSpoolDelaysNoDecommission(t *testing.T) {
+	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
+		c.putRemoteSpool()
+		c.settings.ExpiryTime = c.getInterval(1, 20).End
+		c.startRepair(fourNodes...)
+		c.decommissionMember("a")
+		require.Equal(t, 1, c.countCopies("camera")[20])
+	})
+}
+
+func TestRemoteSpoolOnAPartnerOfThePreviousReleaseDelaysNoDecommission(t *testing.T) {
+	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
+		c.putRemoteSpool()
+		c.updateNode("b", func(n *cluster.Node) { n.FormatVersion = cluster.FormatVersion1 })
+		c.startRepair("a", "c", "d") // That release does not copy a remote spool.
+		c.decommissionMember("a")
+	})
+}
