@@ -115,10 +115,9 @@ locks, `select`s and channel closes of this module, and yields there on a virtua
 | A page of events had no cursor | One of two members had listed an event that the other lacked yet. | The tests wait until each event is stored. |
 | A failover left no gap, in 4 runs with pauses | Probably a stall of the camera had given the successor a trial session. | The successor starts after the owner's death. |
 | No video after a forced decommission | Probably the holders were not yet known to be down, so they were not declared dead. | The test waits for that. |
+| Lost video had the cause `capture_failover`, in one run | **Product.** [A trial hid a part of the loss.](bug-lost-tail-hidden-by-trial.md) | See there. |
 
 Not fixed, and seen only with pauses or with over five clusters on each core:
 
 - A record node that gets no answer from a slow leader within 0.5 s counts as having none, so the tests of a cut-off gateway got 200 instead of 503.
 - A trial after a stall of the camera changed the owner that the backup test expects, and a stall made a gateway take a former owner for silent.
-- After the loss of an owner and both holders, a part of the lost video had the cause `capture_failover` instead of `data_lost`, in one run. Probably the successor's first run began with the video
-  of an earlier trial and so spanned the hole, and `removeFoundVideo` took all of it for found.
