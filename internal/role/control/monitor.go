@@ -75,6 +75,7 @@ type monitor struct {
 	samplingShare float64
 	slowMachine   string
 	checkedAt     time.Time
+	inboundLinks  []*inboundLink
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
 	resumedAt time.Time
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
@@ -90,6 +91,7 @@ func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, log
 		changed: make(chan struct{}, 1), checked: make(chan struct{}, 1), clockChosen: make(chan struct{}),
 		nodes:         map[string]*nodeHealth{},
 		inactiveNodes: map[string]bool{},
+		inboundLinks:  newInboundLinks(),
 		checkedAt:     time.Now(), resumedAt: time.Now(),
 	}
 	if clusterClock.IsSynchronized() {
@@ -211,6 +213,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 		return reply
 	}
 	m.recordProgress(health, heartbeat)
+	m.recordHeartbeatDelay(health, heartbeat)
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare, reply.SlowMachine = m.samplingShare, m.slowMachine
@@ -272,6 +275,7 @@ func (m *monitor) checkNodes() {
 		m.discountStall(now)
 	}
 	m.checkedAt = now
+	m.discountCongestion(now)
 	m.suspectSilentNodes(now)
 	m.steerClock(now)
 	if now.Before(m.getGracePeriodEnd()) {
