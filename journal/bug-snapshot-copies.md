@@ -9,3 +9,6 @@
 **Cost.** A decommission of a node with snapshots waits while only one other record machine is active. Of two domains, the smaller gets a copy of each snapshot, and so reaches its limit first. Earlier snapshots stay where they are.
 
 **Tests.** `TestEvacuatedSnapshotNeedsTwoAvailableMachines` and `TestSnapshotCopiesAreInTwoFailureDomainsIfTwoAreAvailable`.
+
+**A regression of that fix.** The control tester, a model, filled the data directory of a rack's only record node. Every evacuation chose that node, so a decommission in the other rack never ended. A node whose write fails is now
+replaced (`TestEvacuatedSnapshotAvoidsTheFailingNodeOfAnotherDomain`). New snapshots still get one copy while such a node has its `storage_alarm`, since the publisher waits for only one write.

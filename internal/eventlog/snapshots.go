@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -15,12 +16,15 @@ import (
 const snapshotCopyCount = 2
 
 // ChooseSnapshotNodes returns random available record nodes on distinct machines, in distinct failure domains if possible.
-func (c *Client) ChooseSnapshotNodes() (names []string) {
+func (c *Client) ChooseSnapshotNodes() []string { return c.chooseSnapshotNodes(nil) }
+
+// chooseSnapshotNodes omits the nodes that have an entry in failures.
+func (c *Client) chooseSnapshotNodes(failures map[string]error) (names []string) {
 	nodes, usedMachines, usedDomains := c.membership.ListSubset(cluster.RoleRecord), map[string]bool{}, map[string]bool{}
 	for _, mayShareDomain := range []bool{false, true} {
 		for _, index := range rand.Perm(len(nodes)) {
 			if node := nodes[index]; node.IsAvailable() && len(names) < snapshotCopyCount && !usedMachines[node.Machine] &&
-				(mayShareDomain || !usedDomains[node.GetFailureDomain()]) {
+				failures[node.Name] == nil && (mayShareDomain || !usedDomains[node.GetFailureDomain()]) {
 				names, usedMachines[node.Machine], usedDomains[node.GetFailureDomain()] = append(names, node.Name), true, true
 			}
 		}
@@ -28,13 +32,22 @@ func (c *Client) ChooseSnapshotNodes() (names []string) {
 	return names
 }
 
-// CopySnapshots returns nil once the snapshots of records have all their copies on available nodes.
-func (c *Client) CopySnapshots(ctx context.Context, records []Record) error {
-	names := c.ChooseSnapshotNodes()
-	if len(names) < snapshotCopyCount {
-		return fmt.Errorf("%d record machines are available, and snapshots need %d", len(names), snapshotCopyCount)
+// CopySnapshots returns nil once the snapshots of records have all their copies. It replaces each node whose write fails,
+// since the only node of a failure domain would otherwise be chosen every time.
+func (c *Client) CopySnapshots(ctx context.Context, records []Record) (err error) {
+	for failures := map[string]error{}; ; {
+		names := c.chooseSnapshotNodes(failures)
+		if len(names) < snapshotCopyCount {
+			return errors.Join(err,
+				fmt.Errorf("%d record machines are available, and snapshots need %d", len(names), snapshotCopyCount))
+		}
+		err = c.WriteSnapshots(ctx, names, snapshotCopyCount, records)
+		failure, isFailure := errors.AsType[*quorumError](err)
+		if !isFailure || len(failure.failures) == 0 || ctx.Err() != nil {
+			return err
+		}
+		maps.Copy(failures, failure.failures)
 	}
-	return c.WriteSnapshots(ctx, names, snapshotCopyCount, records)
 }
 
 // WriteSnapshots stores the snapshots of records on the named nodes. It returns when requiredCount of them have

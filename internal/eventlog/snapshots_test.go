@@ -45,3 +45,16 @@ func TestEvacuatedSnapshotNeedsTwoAvailableMachines(t *testing.T) {
 	c.UpdateNode("record-1", func(node *cluster.Node) { node.DownSince = 0 })
 	require.NoError(t, client.CopySnapshots(t.Context(), []eventlog.Record{{Event: alert}}))
 }
+
+func TestEvacuatedSnapshotAvoidsTheFailingNodeOfAnotherDomain(t *testing.T) {
+	c := eventlogtest.NewCluster(t, 3)
+	for name, domain := range map[string]string{"record-0": "a", "record-1": "a", "record-2": "b"} {
+		c.UpdateNode(name, func(node *cluster.Node) { node.Domain = domain })
+	}
+	c.StopStore("record-2")
+	alert := eventlogtest.MakeAlert("alert", 1)
+	alert.Snapshot = []byte("image")
+	client := eventlog.NewClient(c.Envs["record-0"].Client, c)
+	defer client.Close()
+	require.NoError(t, client.CopySnapshots(t.Context(), []eventlog.Record{{Event: alert}}))
+}
