@@ -13,3 +13,6 @@ of a machine that failed seconds before. For a gateway that is down, the command
 release does not wait. A removed gateway that keeps running still serves requests, and their entries are not awaited.
 
 **Tests.** `TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp`, `TestNodeWithUnstoredEventsIsNotEvacuated` and `TestPublisherHasUnstoredEventsUntilThoseOfItsOutboxAreStored`.
+
+The control tester, a model, restarted the leader while such a gateway was down. The new leader had no report, and removed it. It now waits for a gateway whose decommission began under an earlier leader.
+`TestGatewayThatFailedWithTheLeaderNeedsOneDecommission` shows that a later decommission does not wait.

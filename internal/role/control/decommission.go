@@ -98,12 +98,14 @@ func (c *controller) getSpoolProgress(node cluster.Node) (progress controlclient
 }
 
 // awaitsGatewayEvents reports whether a decommissioning gateway may have the only copy of an event. A running one must
-// deny that after it has learned of its decommission, unless its release cannot. For one that is down, the last report counts.
+// deny that after it has learned of its decommission, unless its release cannot. For one that is down, the last report counts,
+// or without one the fact that an earlier leader has not removed it.
 func (c *controller) awaitsGatewayEvents(node cluster.Node) bool {
 	health := c.monitor.getHealth(node.Name)
 	report := health.report.Gateway
 	if node.DownSince != 0 {
-		return !node.IsDeclaredDead() && report != nil && report.HasUnstoredEvents
+		wasAwaited := health.registration == nil && node.GetStateRevision() < c.header.Settings.LeaderRevision
+		return !node.IsDeclaredDead() && (wasAwaited || report != nil && report.HasUnstoredEvents)
 	}
 	return health.registration == nil || report != nil && !health.report.Evacuated
 }

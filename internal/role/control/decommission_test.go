@@ -117,6 +117,12 @@ func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
 			requireWaiting(h)
 			h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
 		},
+		"given up under a new leader": func(h *harness, _ *cluster.NodeReport) {
+			delete(h.running, "gateway-0")
+			h.electLeader(h.clone())
+			requireWaiting(h)
+			h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
+		},
 		"stopped without unstored events": func(h *harness, report *cluster.NodeReport) {
 			report.Gateway.HasUnstoredEvents = false
 			h.advanceTime(time.Second)
@@ -156,5 +162,17 @@ func TestNewLeaderNoticesThatARemovedCaptureNodeStops(t *testing.T) {
 		h.advanceTime(time.Minute)
 		require.NotContains(t, h.listWarningCodes(), "removed_node_running")
 		require.NotZero(t, h.nodes["capture-0"].DownSince)
+	})
+}
+
+func TestGatewayThatFailedWithTheLeaderNeedsOneDecommission(t *testing.T) {
+	runHarness(t, 0, 2, 0, func(t *testing.T, h *harness) {
+		h.startNode("gateway-0", cluster.RoleGateway)
+		h.advanceTime(time.Second)
+		delete(h.running, "gateway-0")
+		h.electLeader(h.clone())
+		h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
+		h.advanceTime(10 * time.Second)
+		require.Equal(t, cluster.NodeRemoved, h.nodes["gateway-0"].State)
 	})
 }
