@@ -13,6 +13,9 @@ but the test still failed: heartbeats are 1 s apart, so the result depends on th
 After 1.5 s of silence that record node counts as failed. On real processes, a kill, a stop, a cut and a pause each raised the warning before the change, and none afterwards. A lost route of the capture node
 still raised it, after 2.1 s (2.4 s before; one run each).
 
-**Cost.** That true warning can come up to a heartbeat after the wait began, instead of 750 ms. A storage stall that ends with the record node's return within 1.5 s looks like a stall of the capture node's link, and still counts against it.
+**Cost.** That true warning can come up to a heartbeat after the wait began, instead of 750 ms. A pause or a cut of the record node that ends within 1.5 s looks like a stall of the capture node's link, and still counts against it.
 
 **Tests:** `TestOnlyAnOwnerThatMissesARunningRecordNodeIsIsolated` and `TestSoleOwnerIsIsolatedAtTheRecordNodesNextHeartbeat`.
+
+The control tester, a model, still got the warning in 4 of 20 crashes with a restart after 1 s: the new process's heartbeat came before the capture node had reconnected. For 2 s such a process now counts as failed, and
+0 of 20 raised it (`TestQuickRestartOfARecordNodeDoesNotIsolateASoleOwner`).

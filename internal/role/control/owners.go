@@ -8,6 +8,9 @@ import (
 	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
+// reconnectPeriod covers a record node's start after its first heartbeat, and a capture node's next connection attempt.
+const reconnectPeriod = 2 * time.Second
+
 // runPlanner stores the planner's verdicts on the capture nodes and its changes to the cameras.
 func (c *controller) runPlanner() {
 	c.checkStalledDomain()
@@ -53,11 +56,14 @@ func (c *controller) runPlanner() {
 }
 
 // measureSilences returns, for each of names, the time up to now since the node's last heartbeat, or since it began to stop.
+// A process that has just replaced another counts as long silent, because its peers have yet to reconnect.
 func (m *monitor) measureSilences(names []string, now time.Time) map[string]time.Duration {
 	silences := map[string]time.Duration{}
 	for _, name := range names {
 		if health := m.getHealth(name); health.report.Stopping {
 			silences[name] = now.Sub(health.healthySince)
+		} else if health.duplicate.replacedIncarnation != "" && now.Sub(health.duplicate.replacedAt) < reconnectPeriod {
+			silences[name] = stablePeriod
 		} else if health.registration != nil {
 			silences[name] = now.Sub(health.reportedAt)
 		}

@@ -48,3 +48,20 @@ func TestSoleOwnerIsIsolatedAtTheRecordNodesNextHeartbeat(t *testing.T) {
 		require.Contains(t, h.listWarningCodes(), "capture_isolated")
 	})
 }
+
+func TestQuickRestartOfARecordNodeDoesNotIsolateASoleOwner(t *testing.T) {
+	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+		delete(h.running, "record-0")
+		for wait := tickInterval; wait < 2*time.Second; wait += tickInterval {
+			if wait >= time.Second && h.running["record-0"] == nil {
+				h.startNode("record-0", cluster.RoleRecord)
+			}
+			h.running["capture-0"].Report.Capture = &cluster.CaptureReport{
+				CameraCount: 1, StreamingCount: 1, UnreachableRecordNodes: []string{"record-0"},
+				Sessions: []cluster.SessionReport{{Camera: "0", IsConnected: true, StorageWait: wait}},
+			}
+			h.advanceTime(tickInterval)
+			require.NotContains(t, h.listWarningCodes(), "capture_isolated")
+		}
+	})
+}
