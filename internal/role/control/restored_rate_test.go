@@ -75,23 +75,25 @@ func (n *storingNode) fillDisk(epoch uint32) {
 	}
 }
 
+// leaderChanges return control to the state of backup, except for the election.
+var leaderChanges = map[string]func(h *harness, backup state){
+	"restore": func(h *harness, backup state) {
+		generation := time.Now().UnixMicro()
+		h.electSoleLeader(newState(), Config{restoreGeneration: pki.Generation(generation), controlGeneration: generation})
+		request := buildUpload(backup)
+		request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
+		require.Nil(h.t, h.recoverObjects(request, true))
+	},
+	"recover-quorum": func(h *harness, backup state) {
+		h.electSoleLeader(backup, Config{controlGeneration: time.Now().UnixMicro()})
+	},
+	"old disk": func(h *harness, backup state) { h.electSoleLeader(backup, Config{}) },
+	// The camera has never declared its rate, and its excess must still be evicted.
+	"election": func(h *harness, _ state) { h.electSoleLeader(h.state, Config{}) },
+}
+
 func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
-	loseState := map[string]func(h *harness, backup state){
-		"restore": func(h *harness, backup state) {
-			generation := time.Now().UnixMicro()
-			h.electSoleLeader(newState(), Config{restoreGeneration: pki.Generation(generation), controlGeneration: generation})
-			request := buildUpload(backup)
-			request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
-			require.Nil(h.t, h.recoverObjects(request, true))
-		},
-		"recover-quorum": func(h *harness, backup state) {
-			h.electSoleLeader(backup, Config{controlGeneration: time.Now().UnixMicro()})
-		},
-		"old disk": func(h *harness, backup state) { h.electSoleLeader(backup, Config{}) },
-		// The camera has never declared its rate, and its excess must still be evicted.
-		"election": func(h *harness, _ state) { h.electSoleLeader(h.state, Config{}) },
-	}
-	for name, replaceLeader := range loseState {
+	for name, replaceLeader := range leaderChanges {
 		for _, isRestarted := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s, restarted %t", name, isRestarted), func(t *testing.T) {
 				runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
@@ -127,5 +129,36 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestVideoFromAfterControlLostItsStateIsExcess(t *testing.T) {
+	for name, replaceLeader := range leaderChanges {
+		t.Run(name, func(t *testing.T) {
+			runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
+				require.Nil(t, h.setRetention(100*time.Second, true))
+				h.putCamera("0", cluster.CameraSpec{BitrateMbps: 0.5})
+				h.advanceTime(time.Second)
+				n := &storingNode{harness: h, disk: vfs.NewMemory()}
+				n.openStore()
+				defer func() { require.NoError(t, n.store.Close()) }()
+				backup, epoch := h.clone(), h.cameras["0"].LastEpoch
+				h.putCamera("1", cluster.CameraSpec{BitrateMbps: 0.5})
+				n.updateView()
+				partnerRecord := h.buildRecord("record-1")
+				replaceLeader(h, backup)
+				h.mergeRecord("record-1", partnerRecord)
+				n.updateView()
+
+				n.fillDisk(epoch)
+				require.NoError(t, n.store.Close())
+				h.markChanged(headerKey)
+				h.advanceTime(time.Second)
+				n.openStore()
+				n.store.SetSpaceShort(true)
+				time.Sleep(10 * time.Second)
+				require.NotZero(t, n.store.GetEviction("0").End)
+			})
+		})
 	}
 }

@@ -298,11 +298,7 @@ func TestSmallSecondRackExpiresNothingInAClusterWithoutARetention(t *testing.T) 
 			require.Equal(t, "rack-b", h.nodes["added"].Domain)
 			require.Zero(t, h.header.Settings.ExpiryTime)
 
-			newVideo := cluster.UsageBucket{End: h.clock.Now(), Bytes: 1e9}
-			added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{newVideo, newVideo}}
-			for _, name := range []string{"record-0", "record-1"} { // They have its other copy.
-				h.running[name].Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{report.Usage[0], newVideo}}
-			}
+			added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 2e9}}}
 			h.advanceTime(2 * maxExpiryInterval)
 			require.NotZero(t, h.header.Settings.ExpiryTime, "new video exceeds the limit")
 		})
