@@ -188,6 +188,9 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.addNodeFault(scenario.SlowDisk, 10, recordNodes[0])
 			r.camera.Segments[12].AcknowledgedAt = 17 * time.Second
 		}, []Kind{RecordingLag}},
+		{"unread segment that was acknowledged after its expiry", func(r *testRun) {
+			r.camera.Segments[12].AcknowledgedAt, r.camera.Segments[12].FrameCount = 35*time.Second, 0
+		}, []Kind{RecordingLag}},
 		{"lag of the segment in which the camera's burst begins", delaySegmentNearBurst(10), nil},
 		{"lag of the segment before the camera's burst", delaySegmentNearBurst(9), []Kind{RecordingLag}},
 		{"lag while two record machines are down", func(r *testRun) {

@@ -147,7 +147,7 @@ func (w *cameraWatcher) finishIteration() bool {
 		case tracked.needsRead && tracked.readError == nil && tracked.FrameCount > 0 && !timedOut:
 			// It was verified once, and expired while its second read waited behind first reads.
 			w.observer.updateCounters(func(c *Counters) { c.LateSegmentCount++ })
-		case tracked.announced && tracked.AcknowledgedAt >= tracked.End+config.Retention:
+		case tracked.needsRead && tracked.readError == nil && tracked.announced && tracked.AcknowledgedAt >= tracked.End+config.Retention:
 			// No read was possible, as for the frame that a long freeze interrupts. A healthy camera gets a lag violation.
 			w.observer.updateCounters(func(c *Counters) { c.LateSegmentCount++ })
 		case tracked.needsRead && tracked.readError == nil, !tracked.needsRead && tracked.listAttemptCount == 0:
