@@ -3,7 +3,7 @@
 Found by the clients tester, a model. The cameras had no gap. `050efbe` had no such event.
 
 - **Cause:** the tracker took a capture node that this gateway cannot reach for one that does not record.
-- **Fix:** while the gateway has no leader and its peers do not confirm its view, the tracker neither begins nor ends a condition, and it counts the 6 s anew afterwards. In an outage of control, peers confirm it.
-- **Cost:** a gateway that survives alone sends `control_unavailable`, and no `cameras_not_recording`.
-- **Unchanged:** each gateway has its own trackers, so the one that stops delivering at the heal can omit an end. Outputs do not promise every `health` event. After the fix, all ends arrived when the delivering gateway was cut off. When the other was, the end of its `node_down` did not.
+- **Fix:** while the gateway has no leader, its peers do not confirm its view and no capture node answers, the tracker neither begins nor ends a condition, and it counts the 6 s anew afterwards. In an outage of control, peers confirm it.
+- **Cost:** a gateway that survives without a capture node sends `control_unavailable`, and no `cameras_not_recording`.
+- **Unchanged:** each gateway has its own trackers, so the one that stops delivering at the heal can omit an end. See `bug-health-end-lost-at-failover.md`.
 - **Test:** `TestCutOffGatewayNeitherBeginsNorEndsAnOutage`. The condition itself ran only in the tester's partition.

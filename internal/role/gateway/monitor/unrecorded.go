@@ -26,9 +26,10 @@ type unrecordedTracker struct {
 }
 
 // AnnounceUnrecorded calls onHealth when cameras have not been recorded for longer than a failover takes, and when that
-// ends, until ctx ends. While isCutOff, the silence of a capture node says nothing about its cameras.
+// ends, until ctx ends. While isCutOff, the silence of all capture nodes says nothing about the cameras. A gateway that
+// reaches some cannot tell a partition from the failure of the other machines, so it announces the outage.
 func (c *Cameras) AnnounceUnrecorded(ctx context.Context, isCutOff func() bool, onHealth func(api.Health)) {
-	announceUnrecorded(ctx, c.getClusterCoverage, isCutOff, onHealth)
+	announceUnrecorded(ctx, c.getClusterCoverage, func() bool { return !c.hasCoverageReport.Load() && isCutOff() }, onHealth)
 }
 
 func announceUnrecorded(ctx context.Context, getCoverage func() api.Coverage, isCutOff func() bool,

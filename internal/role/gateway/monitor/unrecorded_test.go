@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
 )
 
 func TestUnrecordedCamerasAreAnnouncedOnceAfterAFailoverHadTime(t *testing.T) {
@@ -49,4 +54,28 @@ func TestCutOffGatewayNeitherBeginsNorEndsAnOutage(t *testing.T) {
 		})
 		require.Equal(t, []string{"3 [failed] false", "22 [failed] true"}, events)
 	})
+}
+
+func TestGatewayWithoutControlAnnouncesOutagesIfACaptureNodeAnswers(t *testing.T) {
+	for _, replyError := range []error{nil, errors.New("no report")} {
+		clocktest.Run(t, func(t *testing.T) {
+			network := nodetest.NewMemoryNetwork(t)
+			capture, gateway := network.NewEnv(t, testCamera.Owner, cluster.RoleCapture),
+				network.NewEnv(t, "gateway", cluster.RoleGateway)
+			captureapi.GetCameraStatus.Handle(capture.Server, rpc.FromGateway,
+				func(context.Context, captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
+					return []cluster.CameraStatus{{Camera: testCamera.ID, State: cluster.CameraOffline}}, replyError
+				})
+			ctx, cancel := context.WithTimeout(t.Context(), 10*maxFailoverDuration+coveragePollInterval/2)
+			defer cancel()
+			var announcedIDs []string
+			NewCameras(singleCameraView{}, gateway.Clock, gateway.Client).AnnounceUnrecorded(ctx, func() bool { return true },
+				func(event api.Health) { announcedIDs = append(announcedIDs, event.Cameras...) })
+			if replyError == nil {
+				require.Equal(t, []string{testCamera.ID}, announcedIDs)
+			} else {
+				require.Empty(t, announcedIDs)
+			}
+		})
+	}
 }

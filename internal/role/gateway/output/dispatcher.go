@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -134,6 +135,8 @@ type dispatcher struct {
 	history             *receiverHistory
 	finished            chan struct{}
 	group               sync.WaitGroup
+	// startedCount and endedCount count attempts.
+	startedCount, endedCount atomic.Int64
 
 	mutex                      sync.Mutex
 	queues                     map[queueKey]*cameraQueue
@@ -323,8 +326,11 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 		return false, d.ctx.Err()
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, attemptTimeout)
-	start := time.Now()
+	start, previousEndedCount := time.Now(), d.endedCount.Load()
+	d.startedCount.Add(1)
 	err = d.send(ctx, event)
+	isConcurrent := d.startedCount.Load()-previousEndedCount > 1
+	d.endedCount.Add(1)
 	cancel()
 	<-d.slots
 	if err == nil {
@@ -347,8 +353,10 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 	if err == nil && start.After(d.latestSuccessStart) {
 		d.latestSuccessStart = start
 	}
-	// A slow receiver can time out because of its queue, unless it has confirmed a later attempt meanwhile.
-	mayBeOverloaded := (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errProxyTimeout)) &&
+	// A slow receiver can time out because of its queue, or shed a request because of a concurrent one, unless it has
+	// confirmed a later attempt meanwhile.
+	mayBeShed := isConcurrent && (errors.Is(err, errUnavailable) || time.Since(start) < slowAttemptDuration)
+	mayBeOverloaded := (mayBeShed || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errProxyTimeout)) &&
 		d.latestSuccessStart.Sub(start) < slowAttemptDuration
 	since := queue.failingSince
 	return d.isBlockedSince(since) ||

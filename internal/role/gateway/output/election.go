@@ -23,24 +23,42 @@ type peerReport struct {
 	// HasOutputs is false on a gateway whose view is too old to have any, which therefore never delivers.
 	HasOutputs  bool                `cbor:"HasOutputs"`
 	OwnProgress map[string]progress `cbor:"OwnProgress,omitempty"`
+	// IgnoredNames has the gateways that this one does not poll, and therefore never stops for.
+	IgnoredNames []string `cbor:"IgnoredNames,omitempty"`
+}
+
+// hasPrecedence reports whether the gateway name must stop delivering, if peerName, which sent r, delivers too.
+func (r peerReport) hasPrecedence(peerName, name string) bool {
+	return peerName < name || slices.Contains(r.IgnoredNames, name)
+}
+
+// isIgnored reports whether control lists peer as down. It may answer here and still be cut off from the cluster.
+func (s *Service) isIgnored(peer cluster.Node) bool {
+	return peer.DownSince != 0 && s.control.IsConnected()
 }
 
 func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error) {
-	return peerReport{
+	report := peerReport{
 		IsDelivering: s.isDelivering.Load(), Progress: s.copyProgress(),
 		HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0, OwnProgress: s.copyOwnProgress(),
-	}, nil
+	}
+	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
+		if peer.State != cluster.NodeRemoved && s.isIgnored(peer) {
+			report.IgnoredNames = append(report.IgnoredNames, peer.Name)
+		}
+	}
+	return report, nil
 }
 
 // shouldDeliver reports whether this gateway delivers from now on. While none does, the first reachable
-// name starts, so a gateway that restarts takes nothing over. Of two that deliver, the later name stops.
+// name starts, so a gateway that restarts takes nothing over. Of two that deliver, the one that the other ignores
+// stops, or else the later name.
 func (s *Service) shouldDeliver(ctx context.Context) bool {
 	name, isDelivering := s.options.Name, s.isDelivering.Load()
 	var peers []cluster.Node
 	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
 		switch {
-		case peer.Name == name, peer.State == cluster.NodeRemoved:
-		case peer.DownSince != 0 && s.control.IsConnected(): // It may answer here and still be cut off from the cluster.
+		case peer.Name == name, peer.State == cluster.NodeRemoved, s.isIgnored(peer):
 		case peer.Name != s.followedName:
 			peers = append(peers, peer)
 		case s.pollPeer(ctx, peer).IsDelivering:
@@ -56,7 +74,7 @@ func (s *Service) shouldDeliver(ctx context.Context) bool {
 	s.followedName = ""
 	isFirst := true
 	for index, report := range reports {
-		if report.IsDelivering && (!isDelivering || peers[index].Name < name) {
+		if report.IsDelivering && (!isDelivering || report.hasPrecedence(peers[index].Name, name)) {
 			s.followedName = peers[index].Name
 			return false
 		}

@@ -81,13 +81,16 @@ func getTopicRoot(spec api.OutputSpec) string {
 }
 
 // needsNamedStatus reports whether stored, when it gets spec, must leave PREFIX/status to another of definitions. A
-// connection has one last will, so two outputs cannot share that topic. An output that has it keeps it.
+// connection has one last will, so two outputs cannot share that topic. An output keeps its status topic while its
+// broker and prefix stay the same.
 func needsNamedStatus(stored definition, spec api.OutputSpec, definitions []definition) bool {
 	root := getTopicRoot(spec)
-	hasTopic := func(candidate definition) bool {
-		return !candidate.HasNamedStatus && getTopicRoot(candidate.Spec) == root
+	if getTopicRoot(stored.Spec) == root {
+		return stored.HasNamedStatus
 	}
-	return root != "" && !hasTopic(stored) && slices.ContainsFunc(definitions, hasTopic)
+	return root != "" && slices.ContainsFunc(definitions, func(candidate definition) bool {
+		return !candidate.HasNamedStatus && getTopicRoot(candidate.Spec) == root
+	})
 }
 
 func (b *brokerSender) buildStatus(isOnline bool, timestamp time.Time) publication {

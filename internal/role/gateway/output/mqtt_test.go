@@ -102,5 +102,7 @@ func TestOnlyOneOutputGetsTheStatusTopicOfABrokerAndPrefix(t *testing.T) {
 	}
 	require.False(t, needsNamedStatus(first, first.Spec, []definition{first, named}))
 	require.True(t, needsNamedStatus(named, first.Spec, []definition{first, named}))
-	require.False(t, needsNamedStatus(named, first.Spec, []definition{named}), "the first output was removed")
+	require.True(t, needsNamedStatus(named, first.Spec, []definition{named}), "the first output was removed")
+	require.False(t, needsNamedStatus(named, api.OutputSpec{URL: "mqtt://broker/other"}, []definition{first, named}))
+	require.False(t, needsNamedStatus(named, webhook.Spec, []definition{first, named}))
 }
