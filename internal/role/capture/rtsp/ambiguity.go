@@ -13,8 +13,6 @@ type ambiguity uint8
 
 const (
 	unambiguous ambiguity = iota
-	// mayStartCycle is the first frame of a session, or since its first loss, that may begin a cycle of intra refresh.
-	mayStartCycle
 	// mayFollowDiscard is an inter frame after a jump in time that its slice header cannot explain.
 	mayFollowDiscard
 	// mayLowerRate is a keyframe after a jump in time that may be the first interval of a lower frame rate.
@@ -42,14 +40,12 @@ func getVerdict(isConfirmed bool) verdict {
 // findAmbiguity takes the latest frame.
 func (p *pipeline) findAmbiguity(latest *pendingFrame) ambiguity {
 	switch {
-	case !p.isRecording:
-		return unambiguous
-	case p.parameters.refresh.isCandidate:
-		return mayStartCycle
-	case latest.brokenBy != "":
+	case !p.isRecording || latest.brokenBy != "":
 		return unambiguous
 	case p.parameters.discards.suspicion.isNew:
 		return mayFollowDiscard
+	case p.parameters.refresh.isCandidate:
+		return unambiguous
 	case latest.position.MayLowerRate:
 		return mayLowerRate
 	case latest.position.RequiredLeadingCount > 0:
@@ -66,9 +62,6 @@ func (p *pipeline) resolveAmbiguity(latest *pendingFrame) {
 	}
 	var result verdict
 	switch held := &p.held[p.ambiguousIndex]; p.ambiguity {
-	case mayStartCycle:
-		result = p.parameters.refresh.firstFrameVerdict
-		held.frame.Keyframe = result == confirmed
 	case mayFollowDiscard:
 		result = p.parameters.discards.suspicion.verdict
 		p.applyDiscardVerdict(result)
@@ -86,6 +79,15 @@ func (p *pipeline) resolveAmbiguity(latest *pendingFrame) {
 		p.ambiguity = unambiguous
 	}
 }
+
+// resolveCycleCandidate makes the held candidate a keyframe, if the latest frame confirms its cycle.
+func (p *pipeline) resolveCycleCandidate() {
+	if result := p.parameters.refresh.firstFrameVerdict; p.hasCandidate && result != undecided {
+		p.held[p.candidateIndex].frame.Keyframe, p.hasCandidate = result == confirmed, false
+	}
+}
+
+func (p *pipeline) isAmbiguous() bool { return p.ambiguity != unambiguous || p.hasCandidate }
 
 func (p *pipeline) applyDiscardVerdict(result verdict) {
 	if held := &p.held[p.ambiguousIndex]; result == confirmed {

@@ -527,3 +527,87 @@ func TestFrameRateDropOfAnAllIntraStreamIsNoLossAndADiscardIs(t *testing.T) {
 	require.True(t, isDiscardListed(frames, 60, 4))
 	require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(frames, 5).losses)
 }
+
+const (
+	refreshCycleLength = 50
+	// counterPeriod is that of the picture order count in encodeShortCounter.
+	counterPeriod = 16
+)
+
+func encodeShortCounter(t *testing.T, source, options string) []media.Frame {
+	return mediatest.ReadFrames(t, mediatest.EncodeClip(t, source, mediatest.H265+":keyint=50:min-keyint=50:log2-max-poc-lsb=4"+options))
+}
+
+func encodeRefreshCycles(t *testing.T) []media.Frame {
+	frames := repeatParameterSets(encodeShortCounter(t, "testsrc2=duration=18:size=320x180", ":intra-refresh=1"), refreshCycleLength)
+	for index := range frames {
+		frames[index].Keyframe = index == 0
+	}
+	return frames
+}
+
+// requireResumptionAtNextCycle takes discards as pairs of a start and an exclusive end index, at most one in each cycle.
+func requireResumptionAtNextCycle(t knownbug.T, frames []media.Frame, discards ...[2]int) {
+	var received []media.Frame
+	var expected []cluster.GapCause
+	var receivedUntil, resumeIndex int
+	var cause cluster.GapCause
+	for _, discard := range append(discards, [2]int{len(frames), len(frames)}) {
+		received = append(received, frames[receivedUntil:discard[0]]...)
+		expected = append(append(expected, cause), make([]cluster.GapCause, discard[0]-resumeIndex-1)...)
+		receivedUntil, cause = discard[1], cluster.CauseCameraStalled
+		resumeIndex = (discard[1] + refreshCycleLength - 1) / refreshCycleLength * refreshCycleLength
+	}
+	require.Equal(t, expected, feedEncodedFrames(received, 1).losses, discards)
+}
+
+func TestDiscardThatKeepsTheCounterInAnUnconfirmedRefreshCycleIsAGap(t *testing.T) {
+	frames := encodeRefreshCycles(t)
+	for _, second := range [][2]int{{310, 310 + counterPeriod}, {308, 308 + 2*counterPeriod}, {360, 360 + counterPeriod}} {
+		// With the second discard, those of 34 and 18 frames leave whole seconds since the IDR picture.
+		for _, first := range [][2]int{{285, 300}, {285, 290}, {270, 273}, {266, 300}, {282, 300}} {
+			requireResumptionAtNextCycle(t, frames, first, second)
+		}
+	}
+	requireResumptionAtNextCycle(t, frames[refreshCycleLength:], [2]int{10, 10 + counterPeriod})
+}
+
+func TestH265IntraRefreshResumesAtTheNextCycleAfterADiscardThatKeepsTheCounter(t *testing.T) {
+	frames := encodeRefreshCycles(t)
+	for _, index := range []int{10, 60, 260, 290} {
+		requireResumptionAtNextCycle(t, frames, [2]int{index, index + counterPeriod})
+	}
+	knownbug.ExpectFailure(t, "h265-refresh-first-discard", func(t knownbug.T) {
+		requireResumptionAtNextCycle(t, frames, [2]int{300 - counterPeriod, 300})
+	})
+}
+
+func TestPauseThatKeepsTheCounterCostsNoFrameOfH265IntraRefresh(t *testing.T) {
+	frames := encodeRefreshCycles(t)
+	requireNoLoss := func(t knownbug.T, frames []media.Frame, index int) {
+		// The session continues, so only its last frame is undelivered.
+		require.Equal(t, make([]cluster.GapCause, len(frames)-1),
+			sendEncodedFrames(delayFrames(frames, index, counterPeriod), 1).losses, index)
+	}
+	for _, index := range []int{10, 260} {
+		requireNoLoss(t, frames, index)
+		requireNoLoss(t, frames[refreshCycleLength:], index)
+	}
+	// The first GOP is two cycles long, so its comparison with the third cycle decides nothing.
+	require.GreaterOrEqual(t, len(feedEncodedFrames(delayFrames(frames, 60, counterPeriod), 1).losses), len(frames)-refreshCycleLength)
+	knownbug.ExpectFailure(t, "pause-or-discarded-frames", func(t knownbug.T) { requireNoLoss(t, frames, 60) })
+}
+
+func TestPauseBeforeAFalseCandidateForARefreshCycleCostsNoFrame(t *testing.T) {
+	const source = "testsrc2=duration=8:size=192x108,geq=lum='if(lt(X,64)*lt(Y,64),mod(N*97,256),lum(X,Y))':cb=128:cr=128"
+	frames := encodeShortCounter(t, source, "")
+	for _, period := range []int{5, 25} {
+		for _, index := range []int{51, 68} {
+			paused := delayFrames(repeatParameterSets(frames, period), index, 2*counterPeriod)
+			for _, start := range []int{20, 50} {
+				require.Len(t, feedEncodedFrames(paused[start:], 1).losses, len(frames)-50,
+					"every %d frames from %d, pause at %d", period, start, index)
+			}
+		}
+	}
+}

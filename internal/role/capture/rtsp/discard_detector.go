@@ -54,6 +54,12 @@ func (d *discardDetector) observeFrame(slice []byte, sample mediaclock.Sample, i
 	return isDiscard
 }
 
+// retractKeyframe joins the last two GOPs, because the frame between them was a false candidate for a refresh cycle.
+func (d *discardDetector) retractKeyframe() {
+	d.cadence.gopIndex += d.cadence.endedLength
+	d.cadence.endedLength, d.cadence.mayHaveLoss, d.suspicion.receivedCount = 0, true, 0
+}
+
 // maxComparisonTicks is how long a recording may wait if that lets it compare a GOP with the following one.
 const maxComparisonTicks = 10 * videoClockRate
 

@@ -18,7 +18,7 @@ type refreshDetector struct {
 	// hadKeyframes is true if the stream's previous session had periodic keyframes.
 	hadKeyframes  bool
 	keyframeCount int
-	// isIntactSinceKeyframe is true from a keyframe until a loss.
+	// isIntactSinceKeyframe is true from a keyframe until a certain or suspected loss.
 	isIntactSinceKeyframe bool
 	// absentSince is the arrival of the first frame, the last keyframe or the first frame after the last loss.
 	absentSince    clock.Time

@@ -65,7 +65,7 @@ func (f *packetFeeder) sendPacketAt(timestamp uint32, marker bool, payload strin
 	f.packet = append(append(f.packet, "SSRC"...), payload...)
 	f.sequence, f.arrival = f.sequence+1, f.arrival+40e6
 	f.handleVideoPacket(f.packet)
-	if f.pipeline.ambiguity == unambiguous {
+	if !f.pipeline.isAmbiguous() {
 		f.pipeline.deliverHeldFrames()
 	}
 }

@@ -51,6 +51,10 @@ type pipeline struct {
 	// ambiguity is that of held[ambiguousIndex].
 	ambiguity      ambiguity
 	ambiguousIndex int
+	// hasCandidate is true while held[candidateIndex] may begin a cycle of intra refresh. It is independent of ambiguity,
+	// because a suspected discard can precede the candidate or lie in its cycle.
+	hasCandidate   bool
+	candidateIndex int
 	brokenBy       cluster.GapCause
 
 	lossBefore cluster.GapCause
@@ -88,11 +92,20 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.
 		return
 	}
-	if sample.Keyframe = keyframe; p.parameters.discards.observeFrame(firstSlice, sample, position.IsAfterStep()) {
+	discards := &p.parameters.discards
+	if previousRefresh.firstFrameVerdict == undecided && p.parameters.refresh.firstFrameVerdict == refuted {
+		discards.retractKeyframe()
+	}
+	if discards.observeFrame(firstSlice, sample, position.IsAfterStep()) {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 		// Whether the frame starts a refresh cycle depends on the loss, which only its own header has shown.
 		p.parameters.refresh = previousRefresh
 		data, _, keyframe = p.parameters.inspectFrame(unit, true)
+		if p.parameters.refresh.isCandidate && !mayBeKeyframe {
+			discards.cadence.finishGOP()
+		}
+	} else if p.isRecording && discards.suspicion.isNew {
+		p.parameters.refresh.isIntactSinceKeyframe = false // Only the start of a cycle can decide the suspicion.
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
 		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
@@ -100,11 +113,15 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	p.brokenBy = ""
 	p.validCount++
 	p.resolveAmbiguity(&pending)
+	p.resolveCycleCandidate()
 	if p.canDeliver() {
 		p.deliverHeldFrames()
 	}
 	if p.ambiguity == unambiguous {
 		p.ambiguity, p.ambiguousIndex = p.findAmbiguity(&pending), len(p.held)
+	}
+	if p.isRecording && p.parameters.refresh.isCandidate {
+		p.hasCandidate, p.candidateIndex = true, len(p.held)
 	}
 	if p.canDeliver() {
 		p.deliverFrame(&pending)
@@ -113,7 +130,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	}
 }
 
-func (p *pipeline) canDeliver() bool { return p.timing.IsAnchored() && p.ambiguity == unambiguous }
+func (p *pipeline) canDeliver() bool { return p.timing.IsAnchored() && !p.isAmbiguous() }
 
 func (p *pipeline) holdFrame(pending pendingFrame) {
 	pending.buffer = bufferpool.Copy(pending.frame.Data)
@@ -143,7 +160,7 @@ func (p *pipeline) deliverHeldFrames() {
 		p.deliverFrame(&p.held[index])
 		p.held[index].buffer.Release()
 	}
-	p.held, p.heldSize, p.ambiguity = nil, 0, unambiguous
+	p.held, p.heldSize, p.ambiguity, p.hasCandidate = nil, 0, unambiguous, false
 }
 
 func (p *pipeline) deliverFrame(pending *pendingFrame) {
