@@ -104,6 +104,14 @@ func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher even
 	g.publishGapsAfterImport()
 }
 
+// addFinalGap notes the gap from videoEnd to the end of the pipeline. It is published only if an import ends at videoEnd.
+func (g *gapTracker) addFinalGap(gap cluster.Gap, videoEnd clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.closed = append(g.closed, gapState{Gap: gap, since: videoEnd, followsVideo: true})
+	g.publishGapsAfterImport()
+}
+
 func (g *gapTracker) publishGapsAfterImport() {
 	for index, gap := range g.closed {
 		if g.importPublisher != nil && !gap.isPublished && gap.since.Sub(g.importedEnd).Abs() < overdueMargin {

@@ -149,6 +149,7 @@ func (p *pipeline) run(ctx context.Context) {
 	defer time.AfterFunc(flushTimeout, stopWriting).Stop()
 	group.Wait()
 	p.reviseFinalGaps(context.WithoutCancel(ctx))
+	p.recordFinalBackpressure()
 }
 
 func (p *pipeline) update(camera cluster.Camera) {

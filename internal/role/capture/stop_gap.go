@@ -5,6 +5,15 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
+// recordFinalBackpressure runs when the pipeline has ended. If a full spool kept it from reading the camera after its last
+// frame, no later frame closes that gap, and the next writer knows only that it took over.
+func (p *pipeline) recordFinalBackpressure() {
+	gap, videoEnd, blockedUntil := p.backpressureGap.Load(), p.segmenter.getReceivedUntil(), p.lastBackpressure.load()
+	if gap != nil && gap.Cause == cluster.CauseStorageUnavailable && blockedUntil.Sub(videoEnd) > cameraBufferDuration {
+		p.gaps.addFinalGap(cluster.Gap{Cause: gap.Cause, Message: gap.Message, End: blockedUntil, Node: p.env.Config.Name}, videoEnd)
+	}
+}
+
 // publishDroppedVideo runs at the exit of the process, and explains the gaps of the segments that the spool has refused.
 // It omits those that a record node or another capture node may have.
 func (s *services) publishDroppedVideo(b *backlog) {

@@ -9,7 +9,10 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // stopInOutage stops the owner after a storage outage of duration, whose spool is full after its first 14 s if isFull.
@@ -55,5 +58,80 @@ func TestStopThatSpoolsAllVideoPublishesNoGap(t *testing.T) {
 		events, spooledUntil := stopInOutage(t, time.Minute, false)
 		require.NotZero(t, spooledUntil)
 		require.Empty(t, events)
+	})
+}
+
+// blockSuccessor drains the owner in a storage outage with full spools, and stops it. The returned successor cannot take
+// over, and has not read the camera since before refusedAt.
+func blockSuccessor(t *testing.T) (c *testCluster, successor *testNode, refusedAt clock.Time) {
+	c = startTestCluster(t, cluster.PriorityNormal, cameraModel{kind: ordinaryCamera, gopLength: 25})
+	owner, successor := c.startCapture("capture-0"), c.startCapture("capture-1")
+	c.assignCamera("capture-0", "")
+	time.Sleep(15 * time.Second)
+	for _, node := range []*testNode{owner, successor} {
+		node.env.Partition.SetRules(rpc.PartitionRules{BlockTo: testNodeset})
+		node.spool.usedBytes.Add(node.spool.quota)
+	}
+	time.Sleep(15 * time.Second)
+	c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveDrain})
+	time.Sleep(75 * time.Second)
+	refusedAt = c.clock.Now().Add(-5 * time.Second)
+	owner.stopProcess()
+	time.Sleep(10 * time.Second)
+	return c, successor, refusedAt
+}
+
+// listCausesAfterImport ends the successor's outage, and returns the causes of the events from the end of its imported
+// video to after refusedAt.
+func (c *testCluster) listCausesAfterImport(successor *testNode, refusedAt clock.Time) (causes []cluster.GapCause) {
+	time.Sleep(30 * time.Second)
+	successor.env.Partition.SetRules(rpc.PartitionRules{})
+	time.Sleep(time.Minute)
+	var gapStart clock.Time
+	c.segmentEvents.Range(func(_, value any) bool {
+		if header := value.(segment.Header); header.Start < refusedAt {
+			gapStart = max(gapStart, header.End)
+		}
+		return true
+	})
+	require.Less(c.t, gapStart, refusedAt)
+	require.Less(c.t, refusedAt.Sub(gapStart), time.Minute, "the successor's video is imported")
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, event := range c.gapEvents {
+		if event.Time == gapStart && event.Gap.End > refusedAt {
+			causes = append(causes, event.Gap.Cause)
+		}
+	}
+	return slices.Compact(causes)
+}
+
+func TestGapAfterTheImportOfABlockedSuccessorWithAFullSpoolIsStorageUnavailable(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, successor, refusedAt := blockSuccessor(t)
+		c.startCapture("capture-2")
+		c.moveCamera("capture-2", "", cluster.Move{Reason: cluster.MoveRebalance})
+		require.Equal(t, []cluster.GapCause{cluster.CauseStorageUnavailable}, c.listCausesAfterImport(successor, refusedAt))
+	})
+}
+
+func TestGapOfAFullSpoolKeepsItsCauseIfTheSessionResumesAfterAnUnplannedMove(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, successor, refusedAt := blockSuccessor(t)
+		p := successor.getPipeline(testCameraID)
+		c.startCapture("capture-2")
+		c.moveCamera("capture-2", "", cluster.Move{Reason: cluster.MoveStorageLate, FirstKeyframe: c.clock.Now().Add(time.Second)})
+		waitUntil(t, "the successor has seen the move", func() bool { return !p.isAssigned() })
+		// The modeled camera has no socket buffer, so these calls are the session's as it finds the camera's discard.
+		now := c.clock.Now()
+		p.gaps.closeGap(p.gaps.getState().since)
+		p.streamingSince.store(now)
+		p.lastBackpressure.store(now)
+		p.recordLoss(describeLoss(cluster.CauseCameraStalled))
+		p.gaps.closeGap(now)
+		causes := c.listCausesAfterImport(successor, refusedAt)
+		knownbug.ExpectFailure(t, "full-spool-cause-after-move", func(t knownbug.T) {
+			require.Equal(t, []cluster.GapCause{cluster.CauseStorageUnavailable}, causes)
+		})
 	})
 }
