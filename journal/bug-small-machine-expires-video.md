@@ -14,7 +14,7 @@ The operator tester, a model, found it.
 `TestMissingDiskExpiresNothingInAClusterWithoutARetention` expected this expiry from two large machines and a small one. It now has four machines, where its two assertions still depend on the failed disk.
 
 **A second rack** had the same effect: 2 GB in a new rack cut the limit of 20 GB to 4 GB. The limit is now the highest of the whole cluster and of each failure domain alone, so no added machine lowers it
-(`TestAddedMachineNeverLowersTheDiskSpaceLimit`, `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention`). On real processes, the loss after a small second rack and two replacements fell from 105 to 3 of 144 segments.
+(`TestOnlyASecondDomainLowersTheDiskSpaceLimit`, `TestSmallSecondRackExpiresNothingInAClusterWithoutARetention`). On real processes, the loss after a small second rack and two replacements fell from 105 to 3 of 144 segments.
 
 **Third copies** caused those 3: repair copies old video to the new rack, and that counted as used space. Record nodes do not report which copies are third ones, and a report from repair's next round would come after the expiry time has moved.
 Control now bounds two copies of the video from the usage alone: they take at least what a domain has, and twice what is outside it. Nothing expires while both fit that domain's own limit. The rule applies only to a domain

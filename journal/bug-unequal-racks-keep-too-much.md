@@ -16,3 +16,7 @@ With racks of 2 and 1, the small rack evicted instead, and about 200 of 313 unex
 **Test.** `TestSmallRacksKeepSpaceForTheirCopyWithoutARetention`.
 
 In one real run each, the tester's racks of 6, 1 and 1 served all 60 segments without the large rack, and its racks of 4 and 1 acknowledged 0 of 791 segments in one rack (406 of 782 before).
+
+**A second trigger of that cost,** found by a later tester, a model: a rack that is retired one machine at a time ends as such a small rack. With racks of 6 and 3 machines, 35 to 55% of the video expired and
+was left with one copy. The fix stays, because the bug that it replaced is permanent in any cluster of unequal racks, and `050efbe` has this one too. One expiry time for the whole cluster cannot free the small
+rack without expiring all older video. With all three decommissions started first, none of 329 segments expired in one real run, so the manual now gives that order. `TestRetiredRackExpiresNothingThatFitsTheOther` has both orders.

@@ -136,15 +136,16 @@ func listCertificateHosts(credentialsPath string) []string {
 func (o *MachineOptions) selectUpdatedValues(role cluster.Role, membership enrollment.Membership) nodeConfig {
 	values := nodeConfig{"control": membership.ControlAddresses}
 	installed, _ := loadNodeConfig(o.getConfigPath(role)) // prepare has read it
-	formerAddress := o.installedAddress
-	if o.findsAddress { // An earlier replacement may have moved only the other roles.
-		host, _, _ := net.SplitHostPort(installed.getValue("advertise"))
-		formerAddress = cmp.Or(host, formerAddress)
+	formerHosts := []string{o.installedAddress}
+	// An earlier replacement may have moved only the other roles. This one then listens on an address that the machine lacks.
+	listenHost, _, _ := net.SplitHostPort(installed.getValue("listen"))
+	if parsed := net.ParseIP(listenHost); o.findsAddress && parsed != nil && !parsed.IsUnspecified() && chooseListenHost(listenHost) != listenHost {
+		formerHosts = append(formerHosts, listenHost)
 	}
 	for flag := range installed {
 		host, port, _ := net.SplitHostPort(installed.getValue(flag))
 		switch {
-		case host != formerAddress || host == o.Address:
+		case !slices.Contains(formerHosts, host) || host == o.Address:
 		case strings.HasSuffix(flag, "advertise"):
 			values[flag] = net.JoinHostPort(o.Address, port)
 		case strings.HasSuffix(flag, "listen"):

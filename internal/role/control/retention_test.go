@@ -2,9 +2,7 @@ package control
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -350,19 +348,50 @@ func TestThirdCopiesThatFillASmallRackExpireNothing(t *testing.T) {
 	})
 }
 
-func TestAddedMachineNeverLowersTheDiskSpaceLimit(t *testing.T) {
+func TestRetiredRackExpiresNothingThatFitsTheOther(t *testing.T) {
+	for _, leavingCount := range []int{2, 1} {
+		runHarness(t, 0, 4, 0, func(t *testing.T, h *harness) {
+			for index, rack := range "aabb" {
+				heartbeat := h.running[fmt.Sprint("record-", index)]
+				heartbeat.Registration = new(*heartbeat.Registration)
+				heartbeat.Registration.Domain, heartbeat.Registration.Capacity.DiskBytes = string(rack), map[rune]int64{'a': 10e9, 'b': 4e9}[rack]
+				heartbeat.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 3e9}}}
+			}
+			h.advanceTime(2 * maxExpiryInterval)
+			require.Zero(t, h.header.Settings.ExpiryTime)
+			for index := range leavingCount {
+				h.changeNodeState(fmt.Sprint("record-", 2+index), cluster.NodeDecommissioning)
+			}
+			repaired := cluster.UsageBucket{End: h.clock.Now(), Bytes: 3.95e9}
+			h.running["record-3"].Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{repaired}}
+			h.advanceTime(2 * maxExpiryInterval)
+			if leavingCount == 2 {
+				require.Zero(t, h.header.Settings.ExpiryTime)
+				return
+			}
+			knownbug.ExpectFailure(t, "small-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.header.Settings.ExpiryTime) })
+		})
+	}
+}
+
+// computeBudgetExpiry accepts a domain's limit for video that is only in that domain, so an empty machine expires nothing.
+func TestOnlyASecondDomainLowersTheDiskSpaceLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 1000 {
-		nodes, previous := map[string]cluster.Node{}, 0.0
+		nodes, previous, previousDomainCount := map[string]cluster.Node{}, 0.0, 0
 		for index := range 8 {
 			name := strconv.Itoa(index)
 			nodes[name] = cluster.Node{
 				Name: name, Machine: name, Role: cluster.RoleRecord, State: cluster.NodeActive,
 				Domain: []string{"a", "a", "a", "b", "c", ""}[random.IntN(6)], Capacity: cluster.Capacity{DiskBytes: 1e9 << random.IntN(8)},
 			}
-			limit := slices.Max(append(slices.Collect(maps.Values(computeDomainLimits(nodes))), computeSubsetLimit(nodes)))
-			require.GreaterOrEqual(t, limit, previous, "%v", nodes)
-			previous = limit
+			limit, domainLimits := computeSubsetLimit(nodes), computeDomainLimits(nodes)
+			if previousDomainCount == 1 && len(domainLimits) == 2 {
+				require.InDelta(t, previous, domainLimits[new(nodes["0"]).GetFailureDomain()], 0, "%v", nodes)
+			} else {
+				require.GreaterOrEqual(t, limit, previous, "%v", nodes)
+			}
+			previous, previousDomainCount = limit, len(domainLimits)
 		}
 	}
 }
