@@ -17,6 +17,10 @@ The case of a failure domain has run only on the virtual clock.
 
 **Cost.** A capture node that dies during such a congestion is replaced after up to 13 s instead of 1 s.
 
+**Two regressions,** found by the last history tester, a model. Two machines of one congested remote rack counted as two origins, so their cameras left after 6 s instead of 2 s. A lossless queue of 230 ms at a leader
+without a capture node delayed the failover of a dead machine to 13 s. Another rack is now one origin, only a delay above 350 ms counts toward the origins, and the rule applies only if a capture node is on the leader's
+side. `TestDelayAtTheLeaderPostponesNoFailoverWithoutNeed` and the case "one other rack is late" fail without that. Both of that tester's scripts, and the first tester's, print OK.
+
 **Still open.** With only one other machine or rack running, its late heartbeats may be its own fault, and the leader still takes its cameras. So it does if no
 late heartbeat of two machines arrives within the first second.
 

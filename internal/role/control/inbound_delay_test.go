@@ -34,13 +34,17 @@ func runBesideLeader(t *testing.T, domains []string, test func(*testing.T, *harn
 
 // delayHeartbeats advances the time by duration, in which the heartbeats of the named nodes arrive after their timeout.
 func (h *harness) delayHeartbeats(duration time.Duration, names ...string) {
-	const delay = 600 * time.Millisecond
+	h.delayHeartbeatsBy(600*time.Millisecond, duration, names...)
+}
+
+// delayHeartbeatsBy is delayHeartbeats for any delay. Heartbeats within their timeout are no retries.
+func (h *harness) delayHeartbeatsBy(delay, duration time.Duration, names ...string) {
 	for _, name := range names {
 		heartbeat := h.running[name]
 		delete(h.running, name)
 		defer func() { h.running[name] = heartbeat }()
 		late := *heartbeat
-		late.IsRetry, late.Synchronized = true, true
+		late.IsRetry, late.Synchronized = delay > 400*time.Millisecond, true
 		go func() {
 			for range duration / delay {
 				time.Sleep(delay - time.Millisecond)
@@ -92,6 +96,7 @@ func TestFailoverBesideTheLeaderTakesOneSecondWithoutCongestion(t *testing.T) {
 		"the only other machine dies": {domains: []string{"", ""}, deadNodes: []string{"capture-1", "record-1"}},
 		"the only other rack dies":    {domains: []string{"a", "b", "b"}, deadNodes: []string{"capture-1", "capture-2", "record-1"}},
 		"one machine is late":         {domains: []string{"", "", ""}, lateNodes: []string{"capture-1", "record-1"}},
+		"one other rack is late":      {domains: []string{"a", "b", "b"}, lateNodes: []string{"capture-1", "capture-2", "record-1"}},
 		"two are late and one timely": {domains: []string{"a", "b", "b", "c"}, lateNodes: []string{"capture-1", "capture-2", "record-1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -113,6 +118,27 @@ func TestDeadNodeFailsOverWhileTheLeaderIsCongested(t *testing.T) {
 		h.requireOwnedCount(0, "capture-3")
 		require.Zero(t, h.nodes["capture-1"].DownSince+h.nodes["capture-2"].DownSince)
 	})
+}
+
+func TestDelayAtTheLeaderPostponesNoFailoverWithoutNeed(t *testing.T) {
+	for name, delay := range map[string]time.Duration{
+		"heartbeats are answered": 260 * time.Millisecond, "no capture node is beside the leader": 380 * time.Millisecond,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBesideLeader(t, []string{"", "", "", ""}, func(_ *testing.T, h *harness) {
+				lateNodes := []string{"capture-1", "capture-2", "record-1"}
+				if name == "no capture node is beside the leader" {
+					moved := h.running["capture-0"]
+					moved.Registration = new(*moved.Registration)
+					moved.Registration.Machine, lateNodes = "capture-0", append(lateNodes, "capture-0")
+					h.advanceTime(stablePeriod)
+				}
+				delete(h.running, "capture-3")
+				h.delayHeartbeatsBy(delay, 3*time.Second, lateNodes...)
+				h.requireOwnedCount(0, "capture-3")
+			})
+		})
+	}
 }
 
 func TestCongestedLeaderOfTwoMachinesLeavesTheOthersCameras(t *testing.T) {
