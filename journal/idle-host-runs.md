@@ -44,3 +44,8 @@ The same audits at `5acf385`, on new seeds, had the same outcome: only the crash
 | The same, seed 4107, `5755b6f` | Idle | Passes on 27.7 cores. `80da539` needed 21.5; the difference was not traced. |
 | `metro-local`, 6,000 cameras, seed 4108 | Idle; 30.8 cores | Invalid, with 670 violations. They were not traced. |
 | `reconnect-storm`, seed 4103, `cff0f7d` | Idle | **Fails** with 7.7 s of lag, and no second alert. 800 cameras pass (seed 4102). |
+
+## Upgrade audits at `6dca94e3`
+
+On a busy host, one run each. Both audits from `050efbe` pass, and so does the crash upgrade from `62b128f`. **The rolling upgrade from `62b128f` fails** (seed 5113) with one linked second alert. One of the two alerts has
+no onset, so it is from the last node of that release, from which a rebalance had begun to move a camera 2 s earlier. That matches `move-between-releases`; the log does not name the camera. The run was not repeated.
