@@ -7,3 +7,6 @@ Found by the clients tester, a model. The cameras had no gap. `050efbe` had no s
 - **Cost:** a gateway that survives without a capture node sends `control_unavailable`, and no `cameras_not_recording`.
 - **Unchanged:** each gateway has its own trackers, so the one that stops delivering at the heal can omit an end. See `bug-health-end-lost-at-failover.md`.
 - **Test:** `TestCutOffGatewayNeitherBeginsNorEndsAnOutage`. The condition itself ran only in the tester's partition.
+
+The last tester, a model, found that a total outage was still not announced if the surviving capture node owned no camera, because only owners were asked. A gateway without control now asks every capture node.
+`TestGatewayWithoutControlAnnouncesOutagesIfOnlyAnIdleCaptureNodeAnswers` fails without that.

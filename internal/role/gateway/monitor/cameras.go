@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -66,8 +65,6 @@ type Cameras struct {
 	coverage         api.Coverage
 	coverageTime     time.Time
 	coverageRevision int64
-	// hasCoverageReport is true if a capture node answered for any camera of coverage.
-	hasCoverageReport atomic.Bool
 }
 
 // NewCameras returns a reader that asks capture nodes through client.

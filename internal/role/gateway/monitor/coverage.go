@@ -55,9 +55,7 @@ func (c *Cameras) getClusterCoverage() api.Coverage {
 			admitted = append(admitted, &all[index])
 		}
 	}
-	statuses := c.GetStatuses(context.Background(), admitted, false)
-	c.hasCoverageReport.Store(slices.ContainsFunc(statuses, func(camera Camera) bool { return camera.IsReported }))
-	c.coverage = c.computeCoverage(statuses, c.clock.Now())
+	c.coverage = c.computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
 	c.coverageTime, c.coverageRevision = time.Now(), revision
 	return c.coverage
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
@@ -29,7 +30,16 @@ type unrecordedTracker struct {
 // ends, until ctx ends. While isCutOff, the silence of all capture nodes says nothing about the cameras. A gateway that
 // reaches some cannot tell a partition from the failure of the other machines, so it announces the outage.
 func (c *Cameras) AnnounceUnrecorded(ctx context.Context, isCutOff func() bool, onHealth func(api.Health)) {
-	announceUnrecorded(ctx, c.getClusterCoverage, func() bool { return !c.hasCoverageReport.Load() && isCutOff() }, onHealth)
+	announceUnrecorded(ctx, c.getClusterCoverage, func() bool { return isCutOff() && !c.reachesCaptureNode(ctx) }, onHealth)
+}
+
+// reachesCaptureNode reports whether any capture node answers, even one without cameras.
+func (c *Cameras) reachesCaptureNode(ctx context.Context) bool {
+	var fetches []*reportFetch
+	for _, node := range c.control.ListNodes(cluster.RoleCapture) {
+		fetches = append(fetches, c.reports.startFetch(reportKey{node: node.Name}))
+	}
+	return slices.ContainsFunc(fetches, func(fetch *reportFetch) bool { return fetch.waitForReport(ctx) != nil })
 }
 
 func announceUnrecorded(ctx context.Context, getCoverage func() api.Coverage, isCutOff func() bool,

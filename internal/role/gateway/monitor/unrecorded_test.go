@@ -79,3 +79,32 @@ func TestGatewayWithoutControlAnnouncesOutagesIfACaptureNodeAnswers(t *testing.T
 		})
 	}
 }
+
+// ListNodes gives singleCameraView the owner and an idle capture node.
+func (singleCameraView) ListNodes(cluster.Role) []cluster.Node {
+	return []cluster.Node{{Name: testCamera.Owner}, {Name: "idle"}}
+}
+
+func TestGatewayWithoutControlAnnouncesOutagesIfOnlyAnIdleCaptureNodeAnswers(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		network := nodetest.NewMemoryNetwork(t)
+		idle, gateway := network.NewEnv(t, "idle", cluster.RoleCapture), network.NewEnv(t, "gateway", cluster.RoleGateway)
+		captureapi.GetCameraStatus.Handle(idle.Server, rpc.FromGateway,
+			func(context.Context, captureapi.StatusRequest) ([]cluster.CameraStatus, error) { return nil, nil })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*maxFailoverDuration+coveragePollInterval/2)
+		defer cancel()
+		var announcedIDs []string
+		NewCameras(recordedCameraView{}, gateway.Clock, gateway.Client).AnnounceUnrecorded(ctx, func() bool { return true },
+			func(event api.Health) { announcedIDs = append(announcedIDs, event.Cameras...) })
+		require.Equal(t, []string{testCamera.ID}, announcedIDs)
+	})
+}
+
+// recordedCameraView is a singleCameraView whose camera has had an epoch, so that it is offline without a report.
+type recordedCameraView struct{ singleCameraView }
+
+func (recordedCameraView) ListCameras() []cluster.Camera {
+	camera := testCamera
+	camera.LastEpoch = 1
+	return []cluster.Camera{camera}
+}

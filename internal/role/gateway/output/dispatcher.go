@@ -77,6 +77,8 @@ type cameraQueue struct {
 	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
 	// those that failed. Each is nil if the last attempt was not such.
 	suspectSince, failingSince *timeMark
+	// unexplainedFailureAt is the end of the last attempt if it failed and the receiver's load does not explain that.
+	unexplainedFailureAt time.Time
 	// endRefusalRetries makes the head, which is a retried refusal, a refusal again as soon as an attempt has failed.
 	endRefusalRetries context.CancelFunc
 }
@@ -358,9 +360,14 @@ func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRef
 	mayBeShed := isConcurrent && (errors.Is(err, errUnavailable) || time.Since(start) < slowAttemptDuration)
 	mayBeOverloaded := (mayBeShed || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errProxyTimeout)) &&
 		d.latestSuccessStart.Sub(start) < slowAttemptDuration
+	// A receiver that has just gone down fails every camera, and confirms nothing between two of one camera's failures.
+	isFailingAlone := !queue.unexplainedFailureAt.IsZero() && d.latestSuccessStart.After(queue.unexplainedFailureAt)
+	if queue.unexplainedFailureAt = (time.Time{}); err != nil && !mayBeOverloaded {
+		queue.unexplainedFailureAt = time.Now()
+	}
 	since := queue.failingSince
 	return d.isBlockedSince(since) ||
-		since != nil && !mayBeOverloaded && d.working.hasWorkedSince(since.time, since.workingDuration), err
+		since != nil && !mayBeOverloaded && isFailingAlone && d.working.hasWorkedSince(since.time, since.workingDuration), err
 }
 
 // hasPromptSuccessAfter reports whether an attempt that began after start has succeeded within slowAttemptDuration.

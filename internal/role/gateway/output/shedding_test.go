@@ -19,11 +19,15 @@ import (
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
+const restartDuration = 10 * time.Second
+
 // sheddingReceiver handles concurrencyLimit requests at once, and answers others with reply after replyDelay.
 type sheddingReceiver struct {
 	concurrencyLimit    int
 	latency, replyDelay time.Duration
 	reply               error
+	// restartTimes are when it begins to give that reply to every request, for restartDuration.
+	restartTimes []time.Duration
 }
 
 // countRefusals returns how many messages of a backlog become refusals. The first cameras occupy the receiver for two
@@ -31,8 +35,13 @@ type sheddingReceiver struct {
 func (r sheddingReceiver) countRefusals(t *testing.T, cameraCount int) int {
 	var refusalCount atomic.Int64
 	clocktest.Run(t, func(t *testing.T) {
-		slots := make(chan struct{}, r.concurrencyLimit)
+		slots, start := make(chan struct{}, r.concurrencyLimit), time.Now()
 		queues := newDispatcher(t.Context(), func(context.Context, *cluster.Event) error {
+			for _, restartTime := range r.restartTimes {
+				if elapsed := time.Since(start) - restartTime; elapsed >= 0 && elapsed < restartDuration {
+					return r.reply
+				}
+			}
 			select {
 			case slots <- struct{}{}:
 				time.Sleep(r.latency)
@@ -56,16 +65,17 @@ func (r sheddingReceiver) countRefusals(t *testing.T, cameraCount int) int {
 
 func TestBacklogOfASlowReceiverThatShedsLoadIsNotRefused(t *testing.T) {
 	for _, receiver := range []sheddingReceiver{
-		{1, 1500 * time.Millisecond, time.Millisecond, errUnavailable},
-		{4, 2 * time.Second, time.Millisecond, errors.New("HTTP 500")},
-		{1, 3 * time.Second, 2 * time.Second, errUnavailable},
+		{1, 1500 * time.Millisecond, time.Millisecond, errUnavailable, nil},
+		{4, 2 * time.Second, time.Millisecond, errors.New("HTTP 500"), nil},
+		{1, 3 * time.Second, 2 * time.Second, errUnavailable, nil},
+		{1, 1200 * time.Millisecond, time.Millisecond, errUnavailable, []time.Duration{80 * time.Second, 110 * time.Second}},
 	} {
 		require.Zero(t, receiver.countRefusals(t, 10), "%+v", receiver)
 	}
 }
 
 func TestBacklogOfAPromptReceiverThatShedsLoadIsNotRefused(t *testing.T) {
-	refusalCount := sheddingReceiver{1, 500 * time.Millisecond, time.Millisecond, errUnavailable}.countRefusals(t, 10)
+	refusalCount := sheddingReceiver{1, 500 * time.Millisecond, time.Millisecond, errUnavailable, nil}.countRefusals(t, 10)
 	knownbug.ExpectFailure(t, "shed-backlog-refused", func(t knownbug.T) { require.Zero(t, refusalCount) })
 }
 
