@@ -8,7 +8,11 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-const maxConfirmationsPerSecond = 10
+const (
+	maxConfirmationsPerSecond = 10
+	// maxLeaderSearchDuration is how long after an outage a gateway may lack the leader that a peer has found.
+	maxLeaderSearchDuration = 2 * pollInterval
+)
 
 // ConfirmWithPeers reports whether a gateway that has got no answer from the leader may serve its view. That needs a peer
 // whose leader has no listed change that the view lacks, or half of the record nodes without a leader. No more can be
@@ -23,6 +27,19 @@ func (c *Checker) ConfirmWithPeers() bool {
 	return result.(bool)
 }
 
+// WaitForLeaderAfterOutage reports whether the gateway finds a leader soon after peers last confirmed an outage. Until
+// then, a peer that has a leader is no evidence of a partition. Without a recent outage it returns false at once.
+func (c *Checker) WaitForLeaderAfterOutage() bool {
+	confirmedAt := c.outageConfirmedAt.Load()
+	for confirmedAt != nil && time.Since(*confirmedAt) < maxLeaderSearchDuration {
+		if c.control.IsConnected() {
+			return true
+		}
+		time.Sleep(time.Second / maxConfirmationsPerSecond)
+	}
+	return false
+}
+
 func (c *Checker) collectConfirmation() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), pollInterval)
 	defer cancel()
@@ -32,7 +49,13 @@ func (c *Checker) collectConfirmation() bool {
 	})
 	peers := slices.Concat(recordNodes, c.choosePeers(cluster.RoleGateway))
 	answers, leaderlessCount, hasLeader := c.callPeers(ctx, peers), 0, false
-	isOutage := func() bool { return !hasLeader && 2*leaderlessCount >= len(recordNodes) && !c.isOutdated() }
+	isOutage := func() bool {
+		isConfirmed := !hasLeader && 2*leaderlessCount >= len(recordNodes) && !c.isOutdated()
+		if isConfirmed {
+			c.outageConfirmedAt.Store(new(time.Now()))
+		}
+		return isConfirmed
+	}
 	for range peers {
 		if isOutage() {
 			return true

@@ -92,6 +92,7 @@ type Checker struct {
 	computeDigest DigestFunction
 	// At revision the leader may have had a listed change that the view lacked, and at recordRevision a record node.
 	revision, recordRevision atomic.Int64
+	outageConfirmedAt        atomic.Pointer[time.Time]
 	confirmations            singleflight.Group
 	confirmationLimiter      *rate.Limiter
 }

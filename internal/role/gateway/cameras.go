@@ -55,7 +55,7 @@ func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply
 
 func (s *server) getCamera(call *request, _ *CameraPath) (*taggedReply[api.Camera], error) {
 	// Unlike a list, it asks no leader, so that a client can read thousands of cameras in turn.
-	if !s.control.IsConnected() && !s.viewCheck.ConfirmWithPeers() {
+	if !s.control.IsConnected() && !s.viewCheck.ConfirmWithPeers() && !s.viewCheck.WaitForLeaderAfterOutage() {
 		return nil, newOutdatedViewProblem()
 	}
 	camera := s.convertCamera(s.cameras.GetStatus(call, &call.camera))

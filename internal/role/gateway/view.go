@@ -63,7 +63,8 @@ func (s *server) confirmView() bool {
 
 // checkView refuses a read whose answer depends on changes that this gateway may lack.
 func (s *server) checkView(declaration *route) error {
-	if declaration.readsView && !s.confirmView() || declaration.servesRecordings && s.viewCheck.LacksRecordNode() {
+	confirmAfterOutage := func() bool { return s.viewCheck.WaitForLeaderAfterOutage() && s.confirmView() }
+	if declaration.readsView && !s.confirmView() && !confirmAfterOutage() || declaration.servesRecordings && s.viewCheck.LacksRecordNode() {
 		return newOutdatedViewProblem()
 	}
 	return nil
