@@ -39,5 +39,5 @@ with no record node reachable. It now names the record nodes, which excuses the 
 ## After a pause
 
 `failover.yaml` misses the target, with 196 MiB in its first 138 s. The node that is paused for 8 s goes from 137 to 307 MiB within 2 s of resuming, which is about the
-video that its 50 cameras sent meanwhile. It probably reads its sockets faster than it spools, and offered segments use no credit. [The fix](bug-resumed-capture-memory.md) confirmed that.
+video that its 50 cameras sent meanwhile. It probably reads its sockets faster than it spools, and offered segments use no credit. [The fix](bugs/resumed-capture-memory.md) confirmed that.
 Charging a fenced owner's segments to the budget, instead of counting them as a standby's ring, was tried and dropped: a simulation test passed without it, and the only real run met a saturated disk.

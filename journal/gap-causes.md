@@ -42,4 +42,4 @@ grows from 1 minute to 1 hour, 60 hours and everything, and only on a side that 
 
 ## Known imprecision
 
-[bug-wrong-gap-causes.md](bug-wrong-gap-causes.md) has what was fixed since, and what remains.
+[bug-wrong-gap-causes.md](bugs/wrong-gap-causes.md) has what was fixed since, and what remains.

@@ -16,7 +16,7 @@ The lead developer, a model, removed each allowance of the checker, the audit, t
 | Audit | `late/` findings never failed CI. They now do, unless the audit's probes measured a stall of the host just before. | Nothing |
 | Scenarios | `overload` had 7 detectors, `reconnect-storm` 6 capture nodes, `failover` an earlier pause, and `slow-machines` a narrower partition | See [the idle runs](idle-host-runs.md) |
 | Browser and gateway tests | Retries after 503, and timeouts of 300 s and 2 minutes | Nothing |
-| CI | `fairness`, `slow-uplink` and `congestion` were left out | A bursting camera's [wrong cause](bug-over-rate-called-stalled.md). Fixed. |
+| CI | `fairness`, `slow-uplink` and `congestion` were left out | A bursting camera's [wrong cause](bugs/over-rate-called-stalled.md). Fixed. |
 
 ## Now violations, of known bugs
 
@@ -32,7 +32,7 @@ These now fail `bench`, each under a kind of its own:
 | `login_backoff` | `login-backoff` |
 
 Most occur in only some of CI's small runs, and an expected failure must fail every time. CI's scenarios therefore tolerate exactly these kinds, and unit tests are their expected failures.
-The audit still accepts the cut-off standby's linked alert. [bug-login-backoff.md](bug-login-backoff.md) has the login backoff.
+The audit still accepts the cut-off standby's linked alert. [bug-login-backoff.md](bugs/login-backoff.md) has the login backoff.
 
 ## Kept
 

@@ -95,7 +95,7 @@ Its 33 filler events now have one ID. They fill the publisher's memory as before
 
 The lead developer, a model, repeated both at `9aa24d2`, pinned to cores that other work shared, at load averages of up to 150. All 73 Go packages without real-time scenarios passed on four cores.
 On two, 65 of 69 browser tests passed. Three of the others timed out, and one export lacked the alert's time. They were not traced further.
-A random test that failed without load had [a cause in the product](bug-capture-time-after-arrival.md).
+A random test that failed without load had [a cause in the product](bugs/capture-time-after-arrival.md).
 
 ## Capture tests with RTSP sessions in real time
 
@@ -115,7 +115,7 @@ locks, `select`s and channel closes of this module, and yields there on a virtua
 | A page of events had no cursor | One of two members had listed an event that the other lacked yet. | The tests wait until each event is stored. |
 | A failover left no gap, in 4 runs with pauses | Probably a stall of the camera had given the successor a trial session. | The successor starts after the owner's death. |
 | No video after a forced decommission | Probably the holders were not yet known to be down, so they were not declared dead. | The test waits for that. |
-| Lost video had the cause `capture_failover`, in one run | **Product.** [A trial hid a part of the loss.](bug-lost-tail-hidden-by-trial.md) | See there. |
+| Lost video had the cause `capture_failover`, in one run | **Product.** [A trial hid a part of the loss.](bugs/lost-tail-hidden-by-trial.md) | See there. |
 
 Not fixed, and seen only with pauses or with over five clusters on each core:
 

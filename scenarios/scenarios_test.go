@@ -27,7 +27,7 @@ const (
 	concurrentRunCount = 3
 )
 
-// knownViolationKinds are the README's known issues, which have unit tests as their expected failures. Each kind is
+// knownViolationKinds are known issues, which have unit tests as their expected failures. Each kind is
 // confined to the fault that triggers it, and most occur in only some runs.
 var knownViolationKinds = []checker.Kind{
 	checker.UnprovedJoin, checker.CongestionBlamedOnMove, checker.LateWithoutRTCP, checker.StandbySecondAlert,

@@ -1,7 +1,7 @@
 import { chai } from 'vitest';
 
 /**
- * Runs assertPromise, and fails the test if it passes. name identifies an entry under "Known issues" in the README.
+ * Runs assertPromise, and fails the test if it passes. name identifies a row of docs/known-issues.md.
  * The setup belongs before the call. An error other than a failed `expect` fails the test as usual.
  */
 export async function expectFailure(name: string, assertPromise: () => void | Promise<void>): Promise<void> {
@@ -12,5 +12,5 @@ export async function expectFailure(name: string, assertPromise: () => void | Pr
     console.log(`expected failure of known bug "${name}": ${error.message}`);
     return;
   }
-  throw new Error(`the assertion of known bug "${name}" passed: remove expectFailure and the README's entry`);
+  throw new Error(`the assertion of known bug "${name}" passed: remove expectFailure and its row in docs/known-issues.md`);
 }

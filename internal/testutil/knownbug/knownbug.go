@@ -1,4 +1,4 @@
-// Package knownbug marks the assertions that fail because of a bug under "Known issues" in the README.
+// Package knownbug marks the assertions that fail because of a bug in docs/known-issues.md.
 package knownbug
 
 import (
@@ -15,7 +15,7 @@ type T interface {
 	FailNow()
 }
 
-// ExpectFailure runs assertPromise and fails the test if assertPromise passes. name identifies the README's entry.
+// ExpectFailure runs assertPromise and fails the test if assertPromise passes. name identifies the bug's row.
 // The setup belongs before the call, where its failure fails the test as usual.
 func ExpectFailure(t T, name string, assertPromise func(T)) {
 	t.Helper()
@@ -24,7 +24,7 @@ func ExpectFailure(t T, name string, assertPromise func(T)) {
 	group.Go(func() { assertPromise(recorder) }) // FailNow exits this goroutine instead of the test's
 	group.Wait()
 	if !recorder.hasFailed.Load() {
-		t.Errorf("the assertion of known bug %q passed: remove ExpectFailure and the README's entry", name)
+		t.Errorf("the assertion of known bug %q passed: remove ExpectFailure and its row in docs/known-issues.md", name)
 	}
 }
 

@@ -1,0 +1,122 @@
+# Journal
+
+One file for each key decision: the problem, every option with its numbers, and what failed. An entry describes the code of its day, and the [manual](../README.md#documentation) today's.
+[bugs/](bugs) has one file for each bug, named by its symptom.
+
+## Where the time goes
+
+- [Costs after 400 days](aging.md)
+- [Baseline](baseline.md)
+- [Costs that grow with the cluster](cluster-size.md)
+- [Full-size runs with the five mechanisms](full-size-runs.md)
+- [Scenario runs that had failed without a trace](idle-host-runs.md)
+- [6,000 cameras on one machine](metro-local.md)
+- [Timing the read commands](read-latency.md)
+- [The reconnect storm on one machine](reconnect-storm.md)
+- [Runs on separate machines](separate-machines.md)
+- [Where the time goes at 6,000 cameras](time-at-6000-cameras.md)
+
+## Cameras and capture
+
+- [Correct answers on a congested camera network](camera-congestion.md)
+- [Camera lists in CSV](camera-csv.md)
+- [Cameras that deviate](camera-deviations.md)
+- [The memory of a capture node that cannot send](capture-memory.md)
+- [Capture time](capture-time.md)
+- [Deriving gaps and their causes](gap-causes.md)
+- [Finding a camera's gap events](gap-event-location.md)
+- [Joins are proved or listed](joins.md)
+- [Owner changes without loss](owner-changes.md)
+- [The RTSP receive loop](rtsp-receive-loop.md)
+- [Segment length](segment-length.md)
+- [Lag on a slow capture machine](segment-phases.md)
+- [Where the spool and the splice sit](spool-and-splice.md)
+
+## Detection
+
+- [One alert per intrusion across nodes](alert-identity.md)
+- [Sharing detectors](detection-dispatch.md)
+- [The motion detector](motion-detector.md)
+- [Decoding and the model](shared-decoding.md)
+
+## Recording and storage
+
+- [Memory of the recording path](buffer-memory.md)
+- [Commit interval](commit-interval.md)
+- [The deletion simulation with three of six record nodes removed](deletion-simulation-with-half-the-nodes.md)
+- [One authority for deletion](deletion.md)
+- [Direct I/O against the page cache](direct-io.md)
+- [Sharing a disk, and surviving its faults](disk-faults.md)
+- [Frames lost at 1,000 cameras](disk-saturation.md)
+- [TLS on each hop, or encrypting once](encrypt-once.md)
+- [Long epoch histories](epoch-history.md)
+- [Writing to few hard disks at a time](hard-disks.md)
+- [Readers on hard disks](noisy-readers.md)
+- [Placement](placement.md)
+- [Which unencrypted segments a reader trusts](plaintext-segments.md)
+- [Reading the tail without its owner](read-after-acknowledge.md)
+- [CPU of the recording path](recording-cpu.md)
+- [Where repair puts a copy](repair-destinations.md)
+- [Repair time against loss on a double failure](repair-time.md)
+- [Leaving a slow record node](replica-selection.md)
+- [Segment transport](segment-transport.md)
+- [Slow fsyncs on every disk](slow-fsync.md)
+- [Relieving a capture node with a slow uplink](slow-uplink.md)
+- [The record node's index](storage-index.md)
+- [Fences, seals and restarted record nodes](takeover.md)
+- [Wakeups on the recording path](wakeups.md)
+
+## Control
+
+- [Conditional changes, token owners and request limits](conditional-changes.md)
+- [Control state: one writer, filtered views](control-state.md)
+- [Failure detection](failure-detection.md)
+- [Failure domains](failure-domains.md)
+- [Joining machines, and backup](joining-machines.md)
+- [Recovering from a lost quorum](lost-quorum.md)
+- [Traffic between nodes](node-transport.md)
+- [Partial partitions](partial-partitions.md)
+- [One planner](planner.md)
+
+## Queues
+
+- [What fair queueing itself does](fair-queueing.md)
+- [One scheduler for every shared stage](scheduler.md)
+
+## Events and outputs
+
+- [Alerts beside bulk traffic](alert-delivery.md)
+- [Events on many gateways and consoles](event-fan-out.md)
+- [One group stores all events](event-group.md)
+- [Exact event filters, and the site of a recording](event-labels.md)
+- [Storing and delivering alerts](event-log.md)
+- [Listing the open alerts](open-alerts.md)
+- [One camera must not delay another's deliveries](output-isolation.md)
+- [Outputs](outputs.md)
+
+## Gateway, console and access
+
+- [Sessions, links and the audit log](access-control.md)
+- [Acting on the right alert](console-alerts.md)
+- [The console's player](console-player.md)
+- [Console](console.md)
+- [Evidence format](evidence.md)
+- [Playback memory and pacing in the gateway](gateway-playback.md)
+- [The cost of each API route](gateway-routes.md)
+- [Listing a camera with many gaps, and gaps in a hold](listing-pages.md)
+- [Live view](live-view.md)
+- [MP4 export](mp4-export.md)
+- [Playback bugs that stay open](open-event-and-playback-bugs.md)
+- [Revoking join tokens and certificates](revocation.md)
+- [Exports with a length, an index and ranges](seekable-exports.md)
+
+## Tests
+
+- [Independent audit](audit.md)
+- [The checker](checker.md)
+- [Reserving loopback ports](port-reservation.md)
+- [Isolation scenarios](scenarios.md)
+- [Simulator](simulator.md)
+- [Allowances that were added after failures](test-allowances.md)
+- [Tests that hold on a slow host](test-reliability.md)
+- [`silent_hole` for video that the checker could not observe](unobserved-video.md)
