@@ -8,7 +8,10 @@ import (
 
 const trailingBits = 0x80
 
-var startCode = []byte{0, 0, 1}
+var (
+	startCode           = []byte{0, 0, 1}
+	emulationPrevention = []byte{0, 0, 3}
+)
 
 // CutStartCode returns data without the Annex B start code at its beginning, and whether it had one.
 func CutStartCode(data []byte) ([]byte, bool) {
@@ -62,10 +65,11 @@ func findSEIEnd(codec media.Codec, data []byte) int {
 		}
 		readValue() // payloadType
 		size := readValue()
-		for ; size > 0 && offset < len(data); offset++ {
-			if !isEmulationPrevention(data, offset) {
-				size--
-			}
+		for size > 0 && offset < len(data) {
+			// size excludes the emulation prevention bytes, whose two zeros can precede offset.
+			end := min(offset+size, len(data))
+			size += bytes.Count(data[offset-2:end], emulationPrevention) - (end - offset)
+			offset = end
 		}
 		if size > 0 {
 			return 0
