@@ -2,8 +2,11 @@
 package launcher
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
@@ -48,8 +51,30 @@ type NodeCounts struct {
 	Record  int `default:"4" help:"Number of record nodes."`
 	Detect  int `default:"2" help:"Number of detect nodes."`
 	Gateway int `default:"1" help:"Number of gateways."`
-	Racks   int `help:"Spread each role's nodes over this many failure domains, named rack-0, rack-1 and so on."`
+	// Machines replaces Capture, Record and Detect unless it is zero.
+	Machines MachineCount `placeholder:"N" help:"Run N converged machines, each with a capture, a record and a detect node, instead of a machine for each of those nodes."`
+	Racks    int          `help:"Spread each role's nodes over this many failure domains, named rack-0, rack-1 and so on."`
 }
+
+// MachineCount is the value of --machines.
+type MachineCount int
+
+// AfterApply is a kong hook that rejects the flags that --machines replaces.
+func (m MachineCount) AfterApply(parsed *kong.Context) error {
+	for _, element := range parsed.Path {
+		if element.Flag != nil && m != 0 && isConvergedRole(cluster.Role(element.Flag.Name)) {
+			return fmt.Errorf("--machines %d sets the number of %s nodes: omit --%[2]s", m, element.Flag.Name)
+		}
+	}
+	return nil
+}
+
+func isConvergedRole(role cluster.Role) bool {
+	return role == cluster.RoleCapture || role == cluster.RoleRecord || role == cluster.RoleDetect
+}
+
+// GetRecordCount returns the number of record nodes.
+func (c NodeCounts) GetRecordCount() int { return cmp.Or(int(c.Machines), c.Record) }
 
 // MaxNodesPerRole is the largest count that NodeCounts.Validate accepts.
 const MaxNodesPerRole = 500
@@ -60,6 +85,9 @@ type roleCount struct {
 }
 
 func (c NodeCounts) listRoles() []roleCount {
+	if c.Machines != 0 {
+		c.Capture, c.Record, c.Detect = int(c.Machines), int(c.Machines), int(c.Machines)
+	}
 	return []roleCount{
 		{cluster.RoleControl, c.Control, 1}, {cluster.RoleCapture, c.Capture, 1}, {cluster.RoleRecord, c.Record, 2},
 		{cluster.RoleDetect, c.Detect, 0}, {cluster.RoleGateway, c.Gateway, 1},
@@ -71,6 +99,10 @@ func (c NodeCounts) Validate() error {
 	if c.Racks < 0 || c.Racks > MaxNodesPerRole {
 		return fmt.Errorf("--racks is %d: use 0 to %d", c.Racks, MaxNodesPerRole)
 	}
+	if c.Machines != 0 && (c.Machines < 2 || c.Machines > MaxNodesPerRole) {
+		return fmt.Errorf("--machines is %d: use 2 to %d, since every segment is stored on two machines", c.Machines,
+			MaxNodesPerRole)
+	}
 	for _, entry := range c.listRoles() {
 		if entry.count < entry.minimum || entry.count > MaxNodesPerRole {
 			return fmt.Errorf("--%s is %d: use %d to %d", entry.role, entry.count, entry.minimum, MaxNodesPerRole)
@@ -79,12 +111,15 @@ func (c NodeCounts) Validate() error {
 	return nil
 }
 
-// BuildSpecs returns nodes named ROLE-INDEX, each on a machine of its own.
+// BuildSpecs returns nodes named ROLE-INDEX, each on a machine of its own or on the converged machine-INDEX.
 func (c NodeCounts) BuildSpecs() []NodeSpec {
 	var specs []NodeSpec
 	for _, entry := range c.listRoles() {
 		for index := range entry.count {
 			spec := NodeSpec{Name: fmt.Sprintf("%s-%d", entry.role, index), Role: entry.role}
+			if c.Machines != 0 && isConvergedRole(entry.role) {
+				spec.Machine = fmt.Sprint("machine-", index)
+			}
 			if c.Racks > 0 {
 				spec.FailureDomain = fmt.Sprint("rack-", index%c.Racks)
 			}

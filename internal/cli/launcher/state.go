@@ -62,7 +62,8 @@ func (s *state) setNodes(specs []NodeSpec) error {
 	}
 	if previous, count := len(s.NodeNames[cluster.RoleRecord]), len(names[cluster.RoleRecord]); count < previous {
 		return fmt.Errorf(
-			"--record is %d but --data-dir holds recordings on %d nodes: use at least --record %[2]d or another directory",
+			"--record is %d but --data-dir holds recordings on %d nodes: use at least --record %[2]d or --machines %[2]d, "+
+				"or another directory",
 			count, previous)
 	}
 	s.NodeNames = names

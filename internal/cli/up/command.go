@@ -88,8 +88,9 @@ func (c *Command) chooseQuota() (node.ByteSize, error) {
 		}
 		quota = min(node.ByteSize(space.AvailableBytes/4), maxDefaultQuota)
 	}
-	if minimum := node.ByteSize(c.Counts.Record) * minQuotaPerRecordNode; quota < minimum {
-		return 0, fmt.Errorf("--disk-quota is %s: %d record nodes need at least %s", quota, c.Counts.Record, minimum)
+	recordCount := c.Counts.GetRecordCount()
+	if minimum := node.ByteSize(recordCount) * minQuotaPerRecordNode; quota < minimum {
+		return 0, fmt.Errorf("--disk-quota is %s: %d record nodes need at least %s", quota, recordCount, minimum)
 	}
 	text, _ := quota.MarshalText()
 	return quota, os.WriteFile(path, text, 0o600)

@@ -1,6 +1,7 @@
 // Package comparison implements `faircam compare`: it records the same simulated cameras on the same
 // CPUs with faircam and with MediaMTX in turn, measures their CPU and memory, and verifies every
-// frame of the measured interval.
+// frame of the measured interval. With --machines, faircam also analyzes each camera's substream, and every
+// intrusion must raise an alert.
 package comparison
 
 import (
@@ -98,7 +99,7 @@ func (c *Command) validateFlags() error {
 func (c *Command) listWorkloads() (loads []workload) {
 	for _, count := range c.Cameras {
 		for _, writes := range c.Writes {
-			loads = append(loads, workload{cameraCount: count, writes: writes, isEven: c.Even})
+			loads = append(loads, workload{cameraCount: count, writes: writes, isEven: c.Even, isAnalyzed: c.Counts.Machines > 0})
 		}
 	}
 	return loads
@@ -107,6 +108,8 @@ func (c *Command) listWorkloads() (loads []workload) {
 func (c *Command) listVariants() (variants []variant, err error) {
 	for _, name := range c.Recorders {
 		switch {
+		case strings.HasPrefix(name, "mediamtx") && c.Counts.Machines > 0:
+			return nil, fmt.Errorf("--machines analyzes substreams, which %s cannot: add --recorders faircam", name)
 		case strings.HasPrefix(name, "mediamtx"):
 			executable, err := exec.LookPath(c.MediaMTX)
 			if err != nil {

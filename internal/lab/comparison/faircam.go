@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -53,6 +54,9 @@ func (r faircamRecorder) admitCameras(ctx context.Context, setup runSetup) error
 		inputs[index] = api.CameraInput{
 			ID: camera.ID, CameraSpec: api.CameraSpec{MainURL: camera.MainURL, BitrateMbps: camera.Config.Main.BitrateMbps},
 		}
+		if setup.isAnalyzed {
+			inputs[index].SubURL, inputs[index].Detector = camera.SubURL, string(cluster.DetectorSynthetic)
+		}
 	}
 	results, err := r.cluster.API.PutCameras(ctx, inputs)
 	if err != nil {
@@ -66,10 +70,16 @@ func (r faircamRecorder) admitCameras(ctx context.Context, setup runSetup) error
 	return r.cluster.WriteDescription() // for attaching a profiler
 }
 
+// listProcesses lists a process that runs several roles under their joined names.
 func (r faircamRecorder) listProcesses() map[string][]int {
-	processes := map[string][]int{}
+	roles := map[int][]string{}
 	for _, member := range r.cluster.Nodes {
-		processes[string(member.Role)] = append(processes[string(member.Role)], member.PID())
+		roles[member.PID()] = append(roles[member.PID()], string(member.Role))
+	}
+	processes := map[string][]int{}
+	for id, names := range roles {
+		name := strings.Join(names, "+")
+		processes[name] = append(processes[name], id)
 	}
 	return processes
 }

@@ -4,7 +4,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 func (r result) sumUsage() (total usage) {
@@ -35,11 +39,43 @@ func printUsage(output io.Writer, r result) {
 	fmt.Fprintf(output, "%12.0f %7.2f MB %7.2f MB %15d\n", r.computeCamerasPerCore(), total.rssBytes/divisor,
 		total.pssBytes/divisor, r.verifiedFrameCount)
 	if len(r.usageByRole) > 1 {
-		fmt.Fprint(output, "        cores, RSS:")
 		for _, role := range slices.Sorted(maps.Keys(r.usageByRole)) {
-			fmt.Fprintf(output, "  %s %.3f, %.0f MB", role, r.usageByRole[role].cores, r.usageByRole[role].rssBytes/1e6)
+			printCosts(output, role, r.usageByRole[role], r.cameraCount)
 		}
-		fmt.Fprintln(output)
+	}
+	printCosts(output, "total", total, r.cameraCount)
+	if r.isAnalyzed {
+		printCosts(output, "converged machines", r.sumMachineUsage(), r.cameraCount)
+	}
+	printLatency(output, "recording lag", "segments", r.latencies.recordingLags)
+	printLatency(output, "capture to alert", "alerts", r.latencies.alertDelays)
+}
+
+// sumMachineUsage omits the control nodes and the gateways, which do not grow with the cameras.
+func (r result) sumMachineUsage() (total usage) {
+	for role, roleUsage := range r.usageByRole {
+		if role != string(cluster.RoleControl) && role != string(cluster.RoleGateway) {
+			total = total.add(roleUsage)
+		}
+	}
+	return total
+}
+
+func printCosts(output io.Writer, name string, used usage, cameraCount int) {
+	count := float64(cameraCount)
+	systemCalls := "system calls not traced"
+	if !math.IsNaN(used.systemCallRate) {
+		systemCalls = fmt.Sprintf("%5.1f system calls", used.systemCallRate/count)
+	}
+	fmt.Fprintf(output, "        %-21s %6.3f cores, %5.0f MB RSS; per camera-second: %5.0f µs, %5.1f context switches, %s\n",
+		name, used.cores, used.rssBytes/1e6, used.cores*1e6/count, used.contextSwitchRate/count, systemCalls)
+}
+
+func printLatency(output io.Writer, name, unit string, samples []time.Duration) {
+	if count := len(samples); count > 0 {
+		sorted := slices.Sorted(slices.Values(samples))
+		fmt.Fprintf(output, "        %-21s p50 %d ms, p99 %d ms, of %d %s\n", name, sorted[count/2].Milliseconds(),
+			sorted[count*99/100].Milliseconds(), count, unit)
 	}
 }
 

@@ -40,9 +40,10 @@ type variant struct {
 }
 
 type runSetup struct {
-	directory string
-	diskQuota int64
-	cameras   []simulator.CameraInfo
+	directory  string
+	diskQuota  int64
+	cameras    []simulator.CameraInfo
+	isAnalyzed bool
 }
 
 // cpuSplit separates the CPUs of the recorder from those of this process, which serves the cameras.
@@ -54,6 +55,7 @@ type result struct {
 	variant            string
 	usageByRole        map[string]usage
 	verifiedFrameCount int64
+	latencies          latencies
 	err                error
 }
 
@@ -83,7 +85,9 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 		return err
 	}
 	defer source.Close()
-	setup := runSetup{cameras: source.ListCameras(), diskQuota: c.computeDiskQuota(measured.cameraCount)}
+	setup := runSetup{
+		cameras: source.ListCameras(), diskQuota: c.computeDiskQuota(measured.cameraCount), isAnalyzed: measured.isAnalyzed,
+	}
 	if setup.directory, err = os.MkdirTemp(c.DataDir, "faircam-compare-"); err != nil {
 		return err
 	}
@@ -100,16 +104,24 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 	if err := errors.Join(err, pinOwnThreads(cpus.source)); err != nil {
 		return err
 	}
-	if err := waitForSessions(ctx, source, measured.cameraCount); err != nil {
+	if err := waitForSessions(ctx, source, measured.countSessions()); err != nil {
 		return err
 	}
+	observer := startObserver(ctx, running)
+	defer observer.stop()
 	concurrency.Sleep(ctx, c.WarmUp)
 	interval := clock.Interval{Start: source.Now()}
 	if measured.usageByRole, err = measureUsage(ctx, running.listProcesses(), c.Duration); err != nil {
 		return err
 	}
 	interval.End = source.Now()
-	concurrency.Sleep(ctx, flushDelay)
+	// Tracing and segment events cost CPU, so each takes half of the delay after the measurement.
+	addSystemCallRates(ctx, measured.usageByRole, running.listProcesses(), flushDelay/2)
+	observer.watchSegments()
+	concurrency.Sleep(ctx, interval.End.Add(flushDelay).Sub(source.Now()))
+	if measured.latencies, err = observer.computeLatencies(source, interval); err != nil {
+		return err
+	}
 	status, health := source.GetStatus(), running.describeHealth(ctx)
 	source.Reset(seed)
 	if measured.verifiedFrameCount, err = verifyRecordings(ctx, running, simulator.NewVerifier(seed), setup.cameras,
@@ -127,7 +139,7 @@ func waitForSessions(ctx context.Context, source *simulator.Simulator, expectedC
 			return nil
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
-			return fmt.Errorf("%d of %d cameras are connected after %s", count, expectedCount, connectTimeout)
+			return fmt.Errorf("%d of %d streams are connected after %s", count, expectedCount, connectTimeout)
 		}
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// quotaMargin covers uneven placement and the volumes that retention keeps free.
 	quotaMargin  = 1.6
 	minDiskQuota = 4e9
+
+	meanIntrusionInterval = 30 * time.Second
 )
 
 // workload is one case of the comparison.
@@ -28,6 +30,14 @@ type workload struct {
 	cameraCount int
 	writes      string
 	isEven      bool
+	isAnalyzed  bool // every camera has a substream with intrusions
+}
+
+func (w workload) countSessions() int {
+	if w.isAnalyzed {
+		return 2 * w.cameraCount
+	}
+	return w.cameraCount
 }
 
 func (w workload) buildCameras() []simulator.CameraConfig {
@@ -45,6 +55,9 @@ func (w workload) buildCameras() []simulator.CameraConfig {
 		configs[index] = simulator.CameraConfig{
 			ID: fmt.Sprintf("cam-%04d", index+1), Main: stream,
 			Behavior: simulator.Behavior{PacketAtATime: w.writes == "packet"},
+		}
+		if w.isAnalyzed {
+			configs[index].Intrusions.MeanInterval = meanIntrusionInterval
 		}
 	}
 	return configs
