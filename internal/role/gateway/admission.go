@@ -20,17 +20,17 @@ const (
 	batchTimeout      = 55 * time.Second
 )
 
-func (s *server) addAdmissionRoutes() {
-	addRoute(s, route{
+func (s *cameraService) addAdmissionRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "put_camera", method: http.MethodPut, path: "/cameras/{id}", role: auth.RoleAdmin, createsCamera: true,
 		summary: "Admit or update a camera; a refusal is 503 with Retry-After and the exhausted resource",
 	}, s.putCamera)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "put_cameras", method: http.MethodPut, path: "/cameras", role: auth.RoleAdmin,
 		maxBodyBytes: maxBatchBodyBytes, timeout: batchTimeout, validatesBody: true,
 		summary: "Admit or update many cameras, each with its own result",
 	}, s.putCameras)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "remove_camera", method: http.MethodDelete, path: "/cameras/{id}", role: auth.RoleAdmin,
 		summary: "Stop recording a camera; its video stays readable until it expires",
 	}, s.removeCamera)
@@ -41,7 +41,7 @@ type removeCameraInput struct {
 	Preconditions
 }
 
-func (s *server) removeCamera(call *request, input *removeCameraInput) (*noContent, error) {
+func (s *cameraService) removeCamera(call *request, input *removeCameraInput) (*noContent, error) {
 	expected, err := s.checkCameraPreconditions(call, input.Preconditions)
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (s *server) removeCamera(call *request, input *removeCameraInput) (*noConte
 }
 
 // checkCameraPreconditions returns the declaration that the control leader must still find, or nil for any.
-func (s *server) checkCameraPreconditions(call *request, preconditions Preconditions) (*controlclient.CameraDeclaration,
+func (s *cameraService) checkCameraPreconditions(call *request, preconditions Preconditions) (*controlclient.CameraDeclaration,
 	error) {
 	if !preconditions.isConditional() {
 		return nil, nil
@@ -69,7 +69,7 @@ type putCameraInput struct {
 	Body api.Camera
 }
 
-func (s *server) putCamera(call *request, input *putCameraInput) (*taggedReply[api.Camera], error) {
+func (s *cameraService) putCamera(call *request, input *putCameraInput) (*taggedReply[api.Camera], error) {
 	items := []api.CameraInput{{ID: input.ID, CameraSpec: input.Body.CameraSpec}}
 	names, err := s.prepareCameraChecks(call, items, input.isConditional())
 	if err != nil {
@@ -100,7 +100,7 @@ type putCamerasInput struct {
 	Body   cameraBatchBody
 }
 
-func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[api.Page[api.CameraResult]], error) {
+func (s *cameraService) putCameras(call *request, input *putCamerasInput) (*jsonReply[api.Page[api.CameraResult]], error) {
 	items, err := s.decodeCameras(input.Body.Items)
 	if err != nil {
 		return nil, err
@@ -161,7 +161,7 @@ func (s *server) putCameras(call *request, input *putCamerasInput) (*jsonReply[a
 
 // prepareCameraChecks brings the view up to date for a conditional request, and for an admin of some sites, who must
 // not overwrite another site's camera that a stale view does not show.
-func (s *server) prepareCameraChecks(call *request, items []api.CameraInput, isConditional bool) (*cameraNames, error) {
+func (s *cameraService) prepareCameraChecks(call *request, items []api.CameraInput, isConditional bool) (*cameraNames, error) {
 	if isConditional || !call.principal.HasAllSites() {
 		if err := s.control.SyncView(call); err != nil {
 			return nil, err
@@ -174,7 +174,7 @@ func (s *server) prepareCameraChecks(call *request, items []api.CameraInput, isC
 	return names, nil
 }
 
-func (s *server) prepareCameraPut(call *request, input api.CameraInput, preconditions Preconditions,
+func (s *cameraService) prepareCameraPut(call *request, input api.CameraInput, preconditions Preconditions,
 	names *cameraNames) (controlclient.CameraPut, error) {
 	stored, exists := s.control.GetCamera(input.ID)
 	if exists && !call.principal.HasSite(stored.Spec.Site) {

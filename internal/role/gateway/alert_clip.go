@@ -12,16 +12,16 @@ import (
 // alertClipMargin covers the offset between a camera's two streams, and the frames that a B-frame refers to.
 const alertClipMargin = 300 * time.Millisecond
 
-func (s *server) addAlertClipRoutes() {
-	addStreamRoute(s, route{
+func (s *playbackService) addAlertClipRoutes(routes *router) {
+	addStreamRoute(routes, route{
 		id: "view_snapshot_frame", method: http.MethodGet, path: "/alerts/{alert_id}/frame.mp4", role: auth.RoleViewer,
 		auditsView: true,
 		summary:    "Get the recorded frame of an alert, from the keyframe before it, whose time is in Faircam-Start-Time",
 	}, "video/mp4", s.writeAlertClip)
 }
 
-func (s *server) writeAlertClip(call *request, input *AlertPath) error {
-	event, err := s.findAlert(call, input.AlertID)
+func (s *playbackService) writeAlertClip(call *request, input *AlertPath) error {
+	event, err := s.alerts.findAlert(call, input.AlertID)
 	if err != nil {
 		return err
 	}

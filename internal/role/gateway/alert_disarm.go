@@ -17,7 +17,7 @@ const disarmUser = "faircam"
 
 // resolveSilencedAlerts resolves each alert that a cut-off former owner has raised in a disarmed zone. The current owner
 // alerts at the arming for anyone who is still there. Its own alert stays open, since it would raise no other.
-func (s *server) resolveSilencedAlerts(ctx context.Context, outputs *output.Service) {
+func (s *alertService) resolveSilencedAlerts(ctx context.Context, outputs *output.Service) {
 	for cursor := ""; ctx.Err() == nil; {
 		subscription, err := s.feed.Subscribe(feed.Filter{Types: []cluster.EventType{cluster.EventAlert}}, cursor)
 		if err != nil {
@@ -41,12 +41,12 @@ func (s *server) resolveSilencedAlerts(ctx context.Context, outputs *output.Serv
 }
 
 // resolveIfSilenced publishes an update whose ID is the same on every gateway.
-func (s *server) resolveIfSilenced(ctx context.Context, outputs *output.Service, alert *cluster.Event) {
+func (s *alertService) resolveIfSilenced(ctx context.Context, outputs *output.Service, alert *cluster.Event) {
 	if !outputs.IsSilenced(ctx, alert) {
 		return
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q disarmed", alert.ID))
-	event, err := makeUpdateEvent(alert, s.getEventSite(alert), api.AlertUpdate{
+	event, err := makeUpdateEvent(alert, s.directory.getEventSite(alert), api.AlertUpdate{
 		ID: fmt.Sprintf("%x", digest[:16]), AlertID: alert.ID, Camera: alert.Camera, State: api.AlertResolved, User: disarmUser,
 		Note: fmt.Sprintf("%s raised this alert without knowing that its zone was disarmed.", alert.Alert.Node),
 		Time: s.env.Clock.Now().Std(),

@@ -18,8 +18,8 @@ type listAlertsInput struct {
 	State    string `query:"state" enum:"open,acknowledged,resolved,unresolved"`
 }
 
-func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[api.Page[api.Alert]], error) {
-	query, err := s.parseEventQuery(call, cluster.EventAlert, input.EventQuery)
+func (s *alertService) listAlerts(call *request, input *listAlertsInput) (*jsonReply[api.Page[api.Alert]], error) {
+	query, err := s.eventReader.parseEventQuery(call, cluster.EventAlert, input.EventQuery)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 		query.Labels = append(query.Labels, makeLabels(eventlog.StateField, states...))
 	}
 	if input.Priority != "" {
-		query.Labels = append(query.Labels, s.addCamerasWithoutOrigin(makeLabels(eventlog.PriorityField, input.Priority),
+		query.Labels = append(query.Labels, s.directory.addCamerasWithoutOrigin(makeLabels(eventlog.PriorityField, input.Priority),
 			func(camera *cluster.Camera) bool { return string(camera.Spec.Priority) == input.Priority }))
 	}
 	alerts, next, err := s.readMatchingAlerts(call, call, query, func(alert *api.Alert) bool {
@@ -45,15 +45,15 @@ func (s *server) listAlerts(call *request, input *listAlertsInput) (*jsonReply[a
 }
 
 // readAlerts returns one page of alerts with their updates. The caller has limited options to its sites.
-func (s *server) readAlerts(ctx context.Context, call *request,
+func (s *alertService) readAlerts(ctx context.Context, call *request,
 	options eventlog.ListOptions) ([]api.Alert, *eventlog.Key, error) {
 	options.Type = cluster.EventAlert
 	return s.readMatchingAlerts(ctx, call, eventQuery{ListOptions: options}, func(*api.Alert) bool { return true })
 }
 
-func (s *server) readMatchingAlerts(ctx context.Context, call *request, query eventQuery,
+func (s *alertService) readMatchingAlerts(ctx context.Context, call *request, query eventQuery,
 	matches func(*api.Alert) bool) ([]api.Alert, *eventlog.Key, error) {
-	return readEventPage(ctx, s, call, query, func(events []cluster.Event) ([]*api.Alert, error) {
+	return readEventPage(ctx, s.eventReader, call, query, func(events []cluster.Event) ([]*api.Alert, error) {
 		alerts, err := s.joinUpdates(ctx, events)
 		selected := make([]*api.Alert, len(alerts))
 		for index := range alerts {

@@ -18,7 +18,7 @@ import (
 )
 
 // joinUpdates converts alert events, with their matches, updates and states.
-func (s *server) joinUpdates(ctx context.Context, events []cluster.Event) ([]api.Alert, error) {
+func (s *alertService) joinUpdates(ctx context.Context, events []cluster.Event) ([]api.Alert, error) {
 	if len(events) == 0 {
 		return nil, nil
 	}
@@ -38,7 +38,7 @@ func (s *server) joinUpdates(ctx context.Context, events []cluster.Event) ([]api
 }
 
 // readAlertSet reads the alerts and updates that are up to hopCount matches away from events.
-func (s *server) readAlertSet(ctx context.Context, events []cluster.Event, hopCount int) (*eventlog.AlertSet, error) {
+func (s *alertService) readAlertSet(ctx context.Context, events []cluster.Event, hopCount int) (*eventlog.AlertSet, error) {
 	options := eventlog.ListOptions{CameraWindows: map[string][]clock.Interval{}}
 	keys := convertSlice(events, func(event cluster.Event) eventlog.Key { return eventlog.GetKey(&event) })
 	slices.SortFunc(keys, func(a, b eventlog.Key) int { return cmp.Compare(a.Time, b.Time) })
@@ -60,7 +60,7 @@ func (s *server) readAlertSet(ctx context.Context, events []cluster.Event, hopCo
 		typed := options
 		typed.Type = eventType
 		group.Go(func() (err error) {
-			*result, err = s.listAllEvents(ctx, typed)
+			*result, err = s.eventReader.listAllEvents(ctx, typed)
 			return err
 		})
 	}
@@ -76,7 +76,7 @@ type updateAlertInput struct {
 	Body        *api.AlertNote
 }
 
-func (s *server) updateAlert(call *request, input *updateAlertInput, state string) (*jsonReply[api.Alert], error) {
+func (s *alertService) updateAlert(call *request, input *updateAlertInput, state string) (*jsonReply[api.Alert], error) {
 	alert, err := s.findAlert(call, input.AlertID)
 	if err != nil {
 		return nil, err
@@ -114,7 +114,7 @@ func makeUpdateEvent(alert *cluster.Event, site string, update api.AlertUpdate) 
 
 // buildUpdate returns the update of covered[0], whose matches are the rest of covered. For a repeated request it
 // returns the earlier update, which may not be stored yet. maxReopenCount applies if the request names it.
-func (s *server) buildUpdate(call *request, set *eventlog.AlertSet, covered []cluster.Event, state string,
+func (s *alertService) buildUpdate(call *request, set *eventlog.AlertSet, covered []cluster.Event, state string,
 	body api.AlertNote, maxReopenCount int) (update api.AlertUpdate, isNeeded bool) {
 	alert, current := &covered[0], set.GetState(&covered[0])
 	update = api.AlertUpdate{

@@ -13,23 +13,39 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
 // deliveryAllowance covers the time between judging an alert's age and its receipt.
 const deliveryAllowance = 50 * time.Millisecond
 
-func (s *server) addAlertRoutes() {
-	addRoute(s, route{
+// alertService serves alerts and stores the operators' updates of them.
+type alertService struct {
+	env         *node.Env
+	control     *controlclient.Client
+	feed        *feed.Feed
+	publisher   *eventpublisher.Publisher
+	alertCache  *alertCache
+	directory   *cameraDirectory
+	eventReader *eventReader
+	streams     *streamSender
+}
+
+func (s *alertService) addRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_alerts", method: http.MethodGet, path: "/alerts", role: auth.RoleViewer,
 		servesRecordings: true, summary: "List alerts by capture time",
 	}, s.listAlerts)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "get_alert", method: http.MethodGet, path: "/alerts/{alert_id}", role: auth.RoleViewer,
 		summary: "Get an alert with the operators' actions on it",
 	}, s.getAlert)
-	addStreamRoute(s, route{
+	addStreamRoute(routes, route{
 		id: "view_snapshot", method: http.MethodGet, path: "/alerts/{alert_id}/snapshot.jpg", role: auth.RoleViewer,
 		auditsView: true,
 		summary:    "Get the frame that raised an alert",
@@ -39,7 +55,7 @@ func (s *server) addAlertRoutes() {
 		{"resolve", api.AlertResolved, "Mark an alert resolved"},
 		{"reopen", api.AlertOpen, "Make an alert open again"},
 	} {
-		addRoute(s, route{
+		addRoute(routes, route{
 			id: action.name + "_alert", method: http.MethodPost, path: "/alerts/{alert_id}/" + action.name,
 			role: auth.RoleOperator, summary: action.summary + ", with a note that every operator sees",
 		}, func(call *request, input *updateAlertInput) (*jsonReply[api.Alert], error) {
@@ -54,7 +70,7 @@ type AlertPath struct {
 }
 
 // loadAlert also considers the alerts that were delivered and are not yet stored.
-func (s *server) loadAlert(call *request, id string) (cluster.Event, error) {
+func (s *alertService) loadAlert(call *request, id string) (cluster.Event, error) {
 	event, err := s.alertCache.getAlert(call, id)
 	if !errors.Is(err, eventlog.ErrNotFound) {
 		return event, err
@@ -77,13 +93,13 @@ func (s *server) loadAlert(call *request, id string) (cluster.Event, error) {
 }
 
 // findAlert returns an alert that was raised in the caller's sites, and sets the call's camera and site.
-func (s *server) findAlert(call *request, id string) (cluster.Event, error) {
+func (s *alertService) findAlert(call *request, id string) (cluster.Event, error) {
 	event, err := s.loadAlert(call, id)
 	if err != nil {
 		return event, err
 	}
 	call.camera, _ = s.control.GetCamera(event.Camera)
-	call.camera.ID, call.recordedSite, call.alertTime = event.Camera, new(s.getEventSite(&event)), event.Time
+	call.camera.ID, call.recordedSite, call.alertTime = event.Camera, new(s.directory.getEventSite(&event)), event.Time
 	if !call.principal.HasSite(call.getSite()) {
 		return event, newProblem(http.StatusForbidden,
 			"alert %q was raised outside the sites of %s, which are %q: ask an admin for access", id, call.principal.Name,
@@ -92,7 +108,7 @@ func (s *server) findAlert(call *request, id string) (cluster.Event, error) {
 	return event, nil
 }
 
-func (s *server) getAlert(call *request, input *AlertPath) (*jsonReply[api.Alert], error) {
+func (s *alertService) getAlert(call *request, input *AlertPath) (*jsonReply[api.Alert], error) {
 	event, err := s.findAlert(call, input.AlertID)
 	if err != nil {
 		return nil, err
@@ -104,7 +120,7 @@ func (s *server) getAlert(call *request, input *AlertPath) (*jsonReply[api.Alert
 	return replyWith(alerts[0])
 }
 
-func (s *server) writeSnapshot(call *request, input *AlertPath) error {
+func (s *alertService) writeSnapshot(call *request, input *AlertPath) error {
 	event, err := s.findAlert(call, input.AlertID)
 	if err != nil {
 		return err
@@ -125,11 +141,11 @@ func (s *server) writeSnapshot(call *request, input *AlertPath) error {
 			event.ID, event.Alert.SnapshotNodes, event.Camera, event.Time, err)
 	}
 	call.writer.Header().Set("Cache-Control", "private, max-age=3600")
-	return s.writeBulk(call, snapshot)
+	return s.streams.writeBulk(call, snapshot)
 }
 
-func (s *server) convertAlert(event *cluster.Event) api.Alert {
-	origin := s.getEventOrigin(event)
+func (s *alertService) convertAlert(event *cluster.Event) api.Alert {
+	origin := s.directory.getEventOrigin(event)
 	alert := api.Alert{
 		ID: event.ID, Camera: event.Camera, CaptureTime: event.Time.Std(), State: api.AlertOpen,
 		Stale:      s.isStale(event.Time, event.Alert.TimeError),
@@ -147,7 +163,7 @@ func (s *server) convertAlert(event *cluster.Event) api.Alert {
 }
 
 // convertLiveAlert is convertAlert for the feed, where the matches are the alerts that this gateway has delivered.
-func (s *server) convertLiveAlert(event *cluster.Event) api.Alert {
+func (s *alertService) convertLiveAlert(event *cluster.Event) api.Alert {
 	alert := s.convertAlert(event)
 	alert.SameAs, alert.PossiblySameAs = s.feed.ListMatches(event)
 	alert.PossiblySameAs = event.Alert.AppendPossibleMatch(alert.PossiblySameAs)
@@ -155,12 +171,12 @@ func (s *server) convertLiveAlert(event *cluster.Event) api.Alert {
 }
 
 // isStale reports whether the frame, which is up to timeError older than captureTime, can exceed api.StaleAge.
-func (s *server) isStale(captureTime clock.Time, timeError time.Duration) bool {
+func (s *alertService) isStale(captureTime clock.Time, timeError time.Duration) bool {
 	return s.env.Clock.Now().Sub(captureTime)+timeError+s.env.Clock.ErrorBound()+deliveryAllowance > api.StaleAge
 }
 
 // markStaleAlerts judges alerts again when other work came between reading and sending them.
-func (s *server) markStaleAlerts(alerts []api.Alert) {
+func (s *alertService) markStaleAlerts(alerts []api.Alert) {
 	for index := range alerts {
 		alerts[index].Stale = s.isStale(clock.FromStd(alerts[index].CaptureTime),
 			time.Duration(alerts[index].TimeErrorMillis)*time.Millisecond)

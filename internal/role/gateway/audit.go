@@ -37,8 +37,14 @@ const (
 	maxAuditPathRunes             = 512
 )
 
-func (s *server) addAuditRoutes() {
-	addRoute(s, route{
+// auditService lists the audit log, which auditor writes.
+type auditService struct {
+	directory   *cameraDirectory
+	eventReader *eventReader
+}
+
+func (s *auditService) addRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_audit_entries", method: http.MethodGet, path: "/audit", role: auth.RoleAdmin,
 		servesRecordings: true,
 		summary:          "List who viewed, exported or changed what; an admin of some sites sees their cameras' entries",
@@ -51,21 +57,21 @@ type listAuditInput struct {
 	Action string `query:"action" doc:"An operation ID."`
 }
 
-func (s *server) listAuditEntries(call *request, input *listAuditInput) (*jsonReply[api.Page[api.AuditEntry]], error) {
-	query, err := s.parseEventQuery(call, cluster.EventAudit, input.EventQuery)
+func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*jsonReply[api.Page[api.AuditEntry]], error) {
+	query, err := s.eventReader.parseEventQuery(call, cluster.EventAudit, input.EventQuery)
 	if err != nil {
 		return nil, err
 	}
 	query.requireLabel(eventlog.UserField, strings.ToLower(input.User))
 	query.requireLabel(eventlog.ActionField, input.Action)
-	entries, next, err := readEventPage(call, s, call, query, func(events []cluster.Event) ([]*api.AuditEntry, error) {
+	entries, next, err := readEventPage(call, s.eventReader, call, query, func(events []cluster.Event) ([]*api.AuditEntry, error) {
 		entries := make([]*api.AuditEntry, len(events))
 		for index := range events {
 			var entry api.AuditEntry
 			if err := json.Unmarshal(events[index].Data, &entry); err != nil {
 				return nil, fmt.Errorf("decode audit entry %s: %w", events[index].ID, err)
 			}
-			entry.Object, entry.Site = describeObject(entry.Path), s.getEventSite(&events[index])
+			entry.Object, entry.Site = describeObject(entry.Path), s.directory.getEventSite(&events[index])
 			if (input.User == "" || strings.EqualFold(entry.User, input.User)) &&
 				(input.Action == "" || entry.Action == input.Action) {
 				entries[index] = &entry

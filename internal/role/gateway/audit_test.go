@@ -48,7 +48,7 @@ func TestChangeIsConfirmedOnlyWithADurableAuditEntry(t *testing.T) {
 	services.publisher = publisher
 	isolated, err := newServer(env, getDefaults[Config](t), services)
 	require.NoError(t, err)
-	listener := httptest.NewServer(isolated)
+	listener := httptest.NewServer(isolated.router)
 	defer listener.Close()
 	gateway := &testGateway{t: t, url: listener.URL}
 	createToken := func() int {

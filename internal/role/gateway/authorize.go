@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
@@ -18,26 +21,37 @@ const (
 	maxFilterCameras   = 2000
 )
 
+// authorizer decides who a caller is, and which routes and cameras it may use.
+type authorizer struct {
+	auth       *auth.Service
+	cookieName string
+	control    *controlclient.Client
+	events     *eventlog.Client
+	view       *viewGuard
+	viewCheck  *viewcheck.Checker
+	directory  *cameraDirectory
+}
+
 // authorizeCall authenticates a call, checks it against its route, and sets its principal and camera.
-func (s *server) authorizeCall(call *request) error {
-	if err := s.authenticateCall(call); err != nil {
+func (a *authorizer) authorizeCall(call *request) error {
+	if err := a.authenticateCall(call); err != nil {
 		return err
 	}
 	id, namesCamera := call.httpRequest.PathValue("id"), strings.HasPrefix(call.route.path, cameraPathPrefix)
 	if namesCamera {
-		call.camera, _ = s.control.GetCamera(id) // the audit entry of a refusal names it too
+		call.camera, _ = a.control.GetCamera(id) // the audit entry of a refusal names it too
 	}
 	err := checkRouteAccess(call.principal, call.route)
 	if err == nil && namesCamera && (call.camera.ID != "" || !call.route.createsCamera) {
-		call.camera, err = s.findCamera(call, id)
+		call.camera, err = a.findCamera(call, id)
 	}
 	if err != nil {
 		return err
 	}
-	return cmp.Or(s.checkCameraFilter(call), s.checkView(call.route))
+	return cmp.Or(a.checkCameraFilter(call), a.view.checkView(call.route))
 }
 
-func (s *server) checkCameraFilter(call *request) error {
+func (a *authorizer) checkCameraFilter(call *request) error {
 	cameraIDs := call.getQueryList("camera")
 	if len(cameraIDs) > maxFilterCameras {
 		return newFieldProblem("query.camera", nil, fmt.Sprintf("it lists %d cameras: list at most %d, or omit it",
@@ -46,7 +60,7 @@ func (s *server) checkCameraFilter(call *request) error {
 	// A feed filters each event by its own site, and a camera can have moved since the stream that it resumes began.
 	isResumed := call.httpRequest.Header.Get("Last-Event-ID") != "" || call.httpRequest.URL.Query().Get("cursor") != ""
 	for _, id := range cameraIDs {
-		if camera, exists := s.control.GetCamera(id); exists && !call.route.servesRecordings &&
+		if camera, exists := a.control.GetCamera(id); exists && !call.route.servesRecordings &&
 			!call.principal.HasSite(camera.Spec.Site) && (!isResumed || !call.hasFormerSite(&camera)) {
 			return newSiteProblem(call.principal, id)
 		}
@@ -54,7 +68,7 @@ func (s *server) checkCameraFilter(call *request) error {
 	return nil
 }
 
-func (s *server) authenticateCall(call *request) (err error) {
+func (a *authorizer) authenticateCall(call *request) (err error) {
 	call.hasCredential = true
 	if header := call.httpRequest.Header.Get("Authorization"); header != "" {
 		scheme, token, _ := strings.Cut(header, " ")
@@ -62,39 +76,39 @@ func (s *server) authenticateCall(call *request) (err error) {
 			return newProblem(http.StatusUnauthorized,
 				"the Authorization header has no Bearer scheme: send Authorization: Bearer TOKEN")
 		}
-		call.principal, err = s.authenticateToken(strings.TrimSpace(token))
+		call.principal, err = a.authenticateToken(strings.TrimSpace(token))
 		return err
 	}
 	if signature := call.httpRequest.URL.Query().Get(signatureParameter); signature != "" && call.route.acceptsLink {
 		call.link = &auth.LinkScope{}
-		call.principal, *call.link, err = s.auth.AuthenticateLink(signature)
+		call.principal, *call.link, err = a.auth.AuthenticateLink(signature)
 		if id := call.httpRequest.PathValue("id"); err == nil && call.link.Camera != id {
 			return newProblem(http.StatusForbidden, "the link is not for camera %q: create a link for that camera", id)
 		}
 		return err
 	}
-	cookie, err := call.httpRequest.Cookie(s.cookieName)
+	cookie, err := call.httpRequest.Cookie(a.cookieName)
 	if err != nil {
 		call.hasCredential = false
 		return newProblem(http.StatusUnauthorized, "the request has no token: send the header Authorization: Bearer TOKEN")
 	}
-	call.principal, err = s.auth.AuthenticateSession(cookie.Value)
+	call.principal, err = a.auth.AuthenticateSession(cookie.Value)
 	return err
 }
 
-func (s *server) authenticateToken(token string) (auth.Principal, error) {
-	principal, err := s.auth.AuthenticateToken(token)
-	if err != nil && s.syncView() == nil {
-		return s.auth.AuthenticateToken(token)
-	} else if err != nil && !s.viewCheck.ConfirmWithPeers() {
+func (a *authorizer) authenticateToken(token string) (auth.Principal, error) {
+	principal, err := a.auth.AuthenticateToken(token)
+	if err != nil && a.view.syncView() == nil {
+		return a.auth.AuthenticateToken(token)
+	} else if err != nil && !a.viewCheck.ConfirmWithPeers() {
 		return principal, newOutdatedViewProblem()
 	}
 	return principal, err
 }
 
 // refreshPrincipal repeats the checks of a call that has been running for a while.
-func (s *server) refreshPrincipal(call *request) error {
-	principal, err := s.auth.Refresh(call.principal)
+func (a *authorizer) refreshPrincipal(call *request) error {
+	principal, err := a.auth.Refresh(call.principal)
 	if err != nil {
 		return err
 	}
@@ -123,13 +137,13 @@ func checkRouteAccess(principal auth.Principal, declaration *route) error {
 }
 
 // findCamera returns a camera, which may be a removed one, and an error unless the caller has its site.
-func (s *server) findCamera(call *request, id string) (cluster.Camera, error) {
-	camera, found := s.control.GetCamera(id)
+func (a *authorizer) findCamera(call *request, id string) (cluster.Camera, error) {
+	camera, found := a.control.GetCamera(id)
 	if !found {
-		if err := s.syncView(); err != nil {
+		if err := a.view.syncView(); err != nil {
 			return camera, fmt.Errorf("camera %.100q is not in this gateway's view, which may be outdated: %w", id, err)
 		}
-		camera, found = s.control.GetCamera(id)
+		camera, found = a.control.GetCamera(id)
 	}
 	if !found {
 		return camera, newProblem(http.StatusNotFound, "camera %.100q does not exist: use an ID from GET /cameras", id)
@@ -156,11 +170,11 @@ func (r *request) checkLinkScope(interval clock.Interval) error {
 
 // findFilterCameras returns the IDs in the camera parameter. A mistyped ID is an error, because an
 // empty list would be a wrong answer.
-func (s *server) findFilterCameras(call *request) ([]string, error) {
+func (a *authorizer) findFilterCameras(call *request) ([]string, error) {
 	cameraIDs := call.getQueryList("camera")
 	for _, id := range cameraIDs {
-		if _, err := s.findCamera(call, id); err != nil {
-			if isFormer, listError := s.isFormerCamera(call, id); !isFormer {
+		if _, err := a.findCamera(call, id); err != nil {
+			if isFormer, listError := a.isFormerCamera(call, id); !isFormer {
 				return nil, cmp.Or(listError, err)
 			}
 		}
@@ -169,11 +183,27 @@ func (s *server) findFilterCameras(call *request) ([]string, error) {
 }
 
 // isFormerCamera reports whether id has audit entries in the caller's sites, which outlive a removed camera.
-func (s *server) isFormerCamera(call *request, id string) (bool, error) {
+func (a *authorizer) isFormerCamera(call *request, id string) (bool, error) {
 	options := eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1}
 	if !call.principal.HasAllSites() {
 		options.Labels = append(options.Labels, makeLabels(eventlog.SiteField, call.principal.Sites...))
 	}
-	page, err := s.events.List(call, options)
-	return len(page.Events) > 0 && call.principal.HasSite(s.getEventSite(&page.Events[0])), err
+	page, err := a.events.List(call, options)
+	return len(page.Events) > 0 && call.principal.HasSite(a.directory.getEventSite(&page.Events[0])), err
+}
+
+// splitCall returns a call for each camera, after checking that the caller has its site.
+func (a *authorizer) splitCall(call *request, field string, cameraIDs []string) (calls []*request, err error) {
+	cameraIDs = slices.Compact(slices.Sorted(slices.Values(cameraIDs)))
+	if len(cameraIDs) == 0 || len(cameraIDs) > maxCaseCameraCount {
+		return nil, newFieldProblem(field, len(cameraIDs), fmt.Sprintf("list 1 to %d cameras", maxCaseCameraCount))
+	}
+	for _, id := range cameraIDs {
+		cameraCall := *call
+		if cameraCall.camera, err = a.findCamera(call, id); err != nil {
+			return nil, err
+		}
+		calls = append(calls, &cameraCall)
+	}
+	return calls, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/window"
@@ -26,14 +28,50 @@ const (
 	videoStreamBurst = 8 << 20
 )
 
+// streamSender shares the gateway's link between the responses that stream.
+type streamSender struct {
+	authorizer *authorizer
+	videoSlots *slotLimit
+	sendWindow *window.Sender
+	// videoStreamMbps is Config.VideoStreamMbps.
+	videoStreamMbps float64
+	// stopping is closed when the gateway stops, which ends the streams that have no end of their own.
+	stopping chan struct{}
+}
+
 // openFlow gives a response its share of the send window. The caller closes the flow.
-func (s *server) openFlow(call *request) *window.Flow {
+func (s *streamSender) openFlow(call *request) *window.Flow {
 	return s.sendWindow.OpenFlow(call.httpRequest.Context().Value(connectionKey{}).(net.Conn))
+}
+
+// streamVideo calls write within the limits of a video stream, and explains an interval without video.
+func (s *streamSender) streamVideo(call *request, interval clock.Interval, write func(*bulkWriter) error) error {
+	err := s.videoSlots.runInSlot(call, func() error {
+		output := s.newBulkWriter(call)
+		defer output.Close()
+		if s.videoStreamMbps > 0 {
+			output.bandwidth.SetLimit(rate.Limit(s.videoStreamMbps * 1e6 / 8))
+		}
+		return write(output)
+	})
+	if errors.Is(err, http.ErrBodyNotAllowed) {
+		return nil // HEAD stops at the first byte
+	}
+	if errors.Is(err, mp4mux.ErrNoFrames) {
+		description := "from " + describeInterval(interval)
+		if interval.Start == interval.End { // The limits of the caller's sites or of the recording have left nothing.
+			description = "in the requested interval"
+		}
+		return newProblem(http.StatusNotFound,
+			"camera %q has no video %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
+			call.camera.ID, description)
+	}
+	return err
 }
 
 // bulkWriter writes a response's body through the send window, so that it delays no alert.
 type bulkWriter struct {
-	server      *server
+	authorizer  *authorizer
 	call        *request
 	flow        *window.Flow
 	bandwidth   *rate.Limiter
@@ -42,15 +80,15 @@ type bulkWriter struct {
 }
 
 // newBulkWriter returns a writer without a rate limit, which the caller closes.
-func (s *server) newBulkWriter(call *request) *bulkWriter {
+func (s *streamSender) newBulkWriter(call *request) *bulkWriter {
 	return &bulkWriter{
-		server: s, call: call, flow: s.openFlow(call), bandwidth: rate.NewLimiter(rate.Inf, videoStreamBurst),
+		authorizer: s.authorizer, call: call, flow: s.openFlow(call), bandwidth: rate.NewLimiter(rate.Inf, videoStreamBurst),
 		refreshedAt: time.Now(), timeout: time.NewTimer(call.writer.writeTimeout),
 	}
 }
 
 // writeBulk sends data as the whole body of a response.
-func (s *server) writeBulk(call *request, data []byte) error {
+func (s *streamSender) writeBulk(call *request, data []byte) error {
 	call.writer.Header().Set("Content-Length", fmt.Sprint(len(data)))
 	if call.httpRequest.Method == http.MethodHead {
 		return nil
@@ -95,7 +133,7 @@ func (w *bulkWriter) WriteParts(parts [][]byte) error {
 func (w *bulkWriter) waitForPermission(size int) (*window.Request, error) {
 	if time.Since(w.refreshedAt) > principalRefreshInterval {
 		w.refreshedAt = time.Now()
-		if err := w.server.refreshPrincipal(w.call); err != nil {
+		if err := w.authorizer.refreshPrincipal(w.call); err != nil {
 			return nil, err
 		}
 	}

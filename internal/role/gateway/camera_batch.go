@@ -56,9 +56,8 @@ func (items *batchItems) UnmarshalJSON(data []byte) error {
 }
 
 // decodeCameras checks the items against their schema, and stops after maxReportedFieldErrors.
-func (s *server) decodeCameras(items batchItems) ([]api.CameraInput, error) {
-	registry := s.api.OpenAPI().Components.Schemas
-	schema := registry.Map()["CameraInput"]
+func (s *cameraService) decodeCameras(items batchItems) ([]api.CameraInput, error) {
+	schema := s.schemas.Map()["CameraInput"]
 	cameras, result := make([]api.CameraInput, len(items)), &huma.ValidateResult{}
 	for index := 0; index < len(items) && len(result.Errors) < maxReportedFieldErrors; index++ {
 		path := huma.NewPathBuffer(nil, 0)
@@ -67,7 +66,7 @@ func (s *server) decodeCameras(items batchItems) ([]api.CameraInput, error) {
 		var parsed any
 		err := unmarshalBody(items[index], &parsed)
 		if err == nil {
-			huma.Validate(registry, schema, path, huma.ModeWriteToServer, parsed, result)
+			huma.Validate(s.schemas, schema, path, huma.ModeWriteToServer, parsed, result)
 		}
 		if err == nil && len(result.Errors) == 0 {
 			err = json.Unmarshal(items[index], &cameras[index])

@@ -6,10 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
@@ -17,13 +21,37 @@ import (
 
 const logEndTimeout = 500 * time.Millisecond
 
-func (s *server) addCameraRoutes() {
-	addRoute(s, route{
+// cameraService serves the declarations of cameras, zones and sites.
+type cameraService struct {
+	env        *node.Env
+	control    *controlclient.Client
+	reader     limitedReader
+	cameras    *monitor.Cameras
+	auth       *auth.Service
+	authorizer *authorizer
+	auditor    *auditor
+	viewCheck  *viewcheck.Checker
+	directory  *cameraDirectory
+	lists      *listLimiter
+	// schemas validates the items of a batch.
+	schemas huma.Registry
+}
+
+func (s *cameraService) addRoutes(routes *router) {
+	s.addCameraRoutes(routes)
+	s.addAdmissionRoutes(routes)
+	s.addProbeRoutes(routes)
+	s.addZoneRoutes(routes)
+	s.addSiteRoutes(routes)
+}
+
+func (s *cameraService) addCameraRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_cameras", method: http.MethodGet, path: "/cameras", role: auth.RoleViewer,
 		readsView: true,
 		summary:   "List cameras with their live state, ordered by ID",
 	}, s.listCameras)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "get_camera", method: http.MethodGet, path: "/cameras/{id}", role: auth.RoleViewer,
 		summary: "Get a camera with its live state and its queue at each stage",
 	}, s.getCamera)
@@ -36,15 +64,15 @@ type listCamerasInput struct {
 	IncludeRemoved bool   `query:"include_removed" doc:"Include removed cameras whose video has not expired."`
 }
 
-func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply[api.Page[api.Camera]], error) {
-	cameras := s.selectCameras(call, func(camera *cluster.Camera) bool {
+func (s *cameraService) listCameras(call *request, input *listCamerasInput) (*jsonReply[api.Page[api.Camera]], error) {
+	cameras := s.directory.selectCameras(call, func(camera *cluster.Camera) bool {
 		return (camera.RemovedAt == 0 || input.IncludeRemoved) && (input.Site == "" || camera.Spec.Site == input.Site)
 	})
 	page, err := selectPage(call, input.PageQuery, cameras, func(camera *cluster.Camera) string { return camera.ID })
 	if err != nil {
 		return nil, err
 	}
-	if err := s.reserveListItems(call, len(page.Items)); err != nil {
+	if err := s.lists.reserveListItems(call, len(page.Items)); err != nil {
 		return nil, err
 	}
 	live := api.Page[monitor.Camera]{
@@ -53,7 +81,7 @@ func (s *server) listCameras(call *request, input *listCamerasInput) (*jsonReply
 	return replyWithPage(live, s.convertCamera)
 }
 
-func (s *server) getCamera(call *request, _ *CameraPath) (*taggedReply[api.Camera], error) {
+func (s *cameraService) getCamera(call *request, _ *CameraPath) (*taggedReply[api.Camera], error) {
 	// Unlike a list, it asks no leader, so that a client can read thousands of cameras in turn.
 	if !s.control.IsConnected() && !s.viewCheck.ConfirmWithPeers() && !s.viewCheck.WaitForLeaderAfterOutage() {
 		return nil, newOutdatedViewProblem()
@@ -76,26 +104,14 @@ func replyWithCamera(camera api.Camera) (*taggedReply[api.Camera], error) {
 }
 
 // computeCameraETag covers what administrators declare, so a failover or a hold does not change it.
-func (s *server) computeCameraETag(camera *cluster.Camera) string {
+func (s *cameraService) computeCameraETag(camera *cluster.Camera) string {
 	if camera.ID == "" {
 		return ""
 	}
 	return s.auth.ComputeETag([]any{camera.ID, controlclient.GetDeclaration(camera)})
 }
 
-// selectCameras returns the matching cameras of the caller's sites, removed ones too, ordered by ID.
-func (s *server) selectCameras(call *request, matches func(*cluster.Camera) bool) []*cluster.Camera {
-	all := s.cameras.List()
-	selected := make([]*cluster.Camera, 0, len(all))
-	for index := range all {
-		if camera := &all[index]; call.principal.HasSite(camera.Spec.Site) && matches(camera) {
-			selected = append(selected, camera)
-		}
-	}
-	return selected
-}
-
-func (s *server) convertCamera(live monitor.Camera) api.Camera {
+func (s *cameraService) convertCamera(live monitor.Camera) api.Camera {
 	status := live.Status
 	if status.IsProvisional {
 		status.AcknowledgedUntil = 0

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/evidence"
@@ -20,34 +19,12 @@ import (
 
 const maxCaseCameraCount = 64
 
-func (s *server) addCaseRoutes() {
-	addStreamRoute(s, route{
+func (s *playbackService) addCaseRoutes(routes *router) {
+	addStreamRoute(routes, route{
 		id: "export_case", method: http.MethodGet, path: "/case.zip", role: auth.RoleViewer, auditsView: true,
 		servesRecordings: true,
 		summary:          "Download an interval of up to 64 cameras as a zip file with one signed manifest",
 	}, "application/zip", s.writeCase)
-	addRoute(s, route{
-		id: "create_case_holds", method: http.MethodPost, path: "/case-holds", role: auth.RoleOperator,
-		status:           http.StatusCreated,
-		servesRecordings: true,
-		summary:          "Keep an interval of up to 64 cameras past retention, as one hold for each",
-	}, s.createCaseHolds)
-}
-
-// splitCall returns a call for each camera, after checking that the caller has its site.
-func (s *server) splitCall(call *request, field string, cameraIDs []string) (calls []*request, err error) {
-	cameraIDs = slices.Compact(slices.Sorted(slices.Values(cameraIDs)))
-	if len(cameraIDs) == 0 || len(cameraIDs) > maxCaseCameraCount {
-		return nil, newFieldProblem(field, len(cameraIDs), fmt.Sprintf("list 1 to %d cameras", maxCaseCameraCount))
-	}
-	for _, id := range cameraIDs {
-		cameraCall := *call
-		if cameraCall.camera, err = s.findCamera(call, id); err != nil {
-			return nil, err
-		}
-		calls = append(calls, &cameraCall)
-	}
-	return calls, nil
 }
 
 type caseInput struct {
@@ -56,8 +33,8 @@ type caseInput struct {
 	Offset int64 `query:"offset" minimum:"0" doc:"Omit up to this many bytes, to continue a download. Faircam-Offset says how many, since the manifest is always sent whole. Repeat the first response's Faircam-End-Time as end."`
 }
 
-func (s *server) writeCase(call *request, input *caseInput) error {
-	calls, err := s.splitCall(call, "query.camera", call.getQueryList("camera"))
+func (s *playbackService) writeCase(call *request, input *caseInput) error {
+	calls, err := s.authorizer.splitCall(call, "query.camera", call.getQueryList("camera"))
 	if err != nil {
 		return err
 	}
@@ -83,7 +60,7 @@ func (s *server) writeCase(call *request, input *caseInput) error {
 	}
 	call.writer.Header().Set(api.EndTimeHeader, requested.End.String())
 	call.auditDetail = fmt.Sprintf("%d cameras, %s", len(calls), describeInterval(whole))
-	return s.streamVideo(call, whole, func(output *bulkWriter) error {
+	return s.streams.streamVideo(call, whole, func(output *bulkWriter) error {
 		resumed := &resumedWriter{output: output, offset: input.Offset}
 		archive := zip.NewWriter(resumed)
 		// The entries' times must be the same in each part of a download.
@@ -91,7 +68,7 @@ func (s *server) writeCase(call *request, input *caseInput) error {
 		exported := evidence.Case{Interval: convertInterval(whole)}
 		for index, cameraCall := range calls {
 			s.auditor.recordCall(cameraCall, http.StatusOK)
-			stored, err := s.findStoredVideo(cameraCall, intervals[index])
+			stored, err := s.recordings.findStoredVideo(cameraCall, intervals[index])
 			if err != nil {
 				return err
 			}
@@ -150,46 +127,4 @@ func (w *resumedWriter) Write(data []byte) (int, error) {
 	}
 	writtenSize, err := w.output.Write(data[size:])
 	return int(size) + writtenSize, err
-}
-
-type caseHoldInput struct {
-	Body api.CaseHoldRequest
-}
-
-// createCaseHolds keeps the holds that it has made when another fails, because releasing them could lose evidence.
-func (s *server) createCaseHolds(call *request, input *caseHoldInput) (*jsonReply[api.Page[api.Hold]], error) {
-	calls, err := s.splitCall(call, "body.cameras", input.Body.Cameras)
-	if err != nil {
-		return nil, err
-	}
-	interval := clock.Interval{Start: convertTime(input.Body.Start), End: convertTime(input.Body.End)}
-	call.auditDetail = fmt.Sprintf("%d cameras, %s: %s", len(calls), describeInterval(interval), input.Body.Reason)
-	holds, errs := make([]api.Hold, len(calls)), make([]error, len(calls))
-	var group sync.WaitGroup
-	for index, cameraCall := range calls {
-		group.Go(func() {
-			reply, err := s.createHold(cameraCall, &createHoldInput{Body: input.Body.HoldRequest})
-			if err == nil {
-				holds[index] = reply.Body
-			}
-			errs[index] = err
-		})
-	}
-	group.Wait()
-	holds = slices.DeleteFunc(holds, func(hold api.Hold) bool { return hold.ID == "" })
-	var omittedIDs []string
-	for index, err := range errs {
-		if err != nil {
-			omittedIDs = append(omittedIDs, calls[index].camera.ID)
-		} else {
-			s.auditor.recordPart(call, calls[index], http.StatusCreated)
-		}
-	}
-	if len(omittedIDs) > 0 {
-		problem := *convertError(cmp.Or(errs...))
-		problem.Detail = fmt.Sprintf("%d of %d cameras are held, but not %q: %s", len(holds), len(calls), omittedIDs,
-			problem.Detail)
-		return nil, &problem
-	}
-	return replyWith(api.Page[api.Hold]{Items: holds})
 }

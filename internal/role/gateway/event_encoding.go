@@ -28,8 +28,8 @@ type encodedEvent struct {
 	text []byte
 }
 
-func (s *server) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
-	stale := event.Type == cluster.EventAlert && s.isStale(event.Time, event.Alert.TimeError)
+func (s *feedService) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
+	stale := event.Type == cluster.EventAlert && s.alerts.isStale(event.Time, event.Alert.TimeError)
 	slot := &s.encodedEvents[maphash.Comparable(eventCacheSeed, event)%uint64(len(s.encodedEvents))]
 	if cached := slot.Load(); cached != nil && cached.event == event && cached.stale == stale {
 		return cached, nil
@@ -39,7 +39,7 @@ func (s *server) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
 		return nil, fmt.Errorf("encode %s event %s: %w", event.Type, event.ID, err)
 	}
 	encoded := &encodedEvent{
-		event: event, stale: stale, site: s.getEventSite(event), text: fmt.Appendf(nil, "event: %s\ndata: %s\n\n", event.Type,
+		event: event, stale: stale, site: s.directory.getEventSite(event), text: fmt.Appendf(nil, "event: %s\ndata: %s\n\n", event.Type,
 			data),
 	}
 	if event.Type != cluster.EventAnalysis { // these are large and have few consumers
@@ -48,11 +48,11 @@ func (s *server) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
 	return encoded, nil
 }
 
-func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
+func (s *feedService) encodeEventData(event *cluster.Event) ([]byte, error) {
 	switch {
 	case event.Alert != nil:
-		s.alertCache.addAlert(event)
-		return json.Marshal(s.convertLiveAlert(event))
+		s.alerts.alertCache.addAlert(event)
+		return json.Marshal(s.alerts.convertLiveAlert(event))
 	case event.Segment != nil:
 		s.reader.RecordAcknowledgement(event.Segment.Header)
 		item := convertSegment(event.Segment.Header, event.Segment.Machines)
@@ -72,7 +72,7 @@ func (s *server) encodeEventData(event *cluster.Event) ([]byte, error) {
 }
 
 // broadcastHealth delivers a change that this gateway observed to its own consumers.
-func (s *server) broadcastHealth(health api.Health) {
+func (s *feedService) broadcastHealth(health api.Health) {
 	if data, err := json.Marshal(health); err == nil {
 		event := cluster.Event{
 			Type: cluster.EventHealth, ID: rand.Text(), Camera: health.Camera, Time: clock.FromStd(health.Time), Data: data,

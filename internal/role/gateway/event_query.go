@@ -12,7 +12,10 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 )
 
@@ -21,6 +24,17 @@ const maxJoinedEvents = 500_000
 
 // maxConcurrentEventReads bounds the cores that one request takes on each member of the event group.
 const maxConcurrentEventReads = 4
+
+// eventReader lists stored events for a caller.
+type eventReader struct {
+	env        *node.Env
+	control    *controlclient.Client
+	events     *eventlog.Client
+	feed       *feed.Feed
+	authorizer *authorizer
+	directory  *cameraDirectory
+	lists      *listLimiter
+}
 
 // EventQuery selects a page of stored events.
 type EventQuery struct {
@@ -49,7 +63,7 @@ func (q *eventQuery) requireLabel(field eventlog.LabelField, value string) {
 }
 
 // parseEventQuery limits a query to the caller's sites.
-func (s *server) parseEventQuery(call *request, eventType cluster.EventType, input EventQuery) (eventQuery, error) {
+func (r *eventReader) parseEventQuery(call *request, eventType cluster.EventType, input EventQuery) (eventQuery, error) {
 	query := eventQuery{
 		ListOptions: eventlog.ListOptions{Type: eventType, Descending: input.Order == "desc", Limit: input.Limit},
 	}
@@ -60,10 +74,10 @@ func (s *server) parseEventQuery(call *request, eventType cluster.EventType, inp
 	if query.After, err = decodeCursor[eventlog.Key](call, input.Cursor); err != nil {
 		return query, err
 	}
-	if query.Cameras, err = s.findFilterCameras(call); err != nil {
+	if query.Cameras, err = r.authorizer.findFilterCameras(call); err != nil {
 		return query, err
 	}
-	if err := s.checkEventsReachable(call, query.Interval); err != nil {
+	if err := r.checkEventsReachable(call, query.Interval); err != nil {
 		return query, err
 	}
 	switch {
@@ -75,7 +89,7 @@ func (s *server) parseEventQuery(call *request, eventType cluster.EventType, inp
 		query.sites = call.principal.Sites
 	}
 	if len(query.sites) > 0 {
-		query.Labels = append(query.Labels, s.addCamerasWithoutOrigin(makeLabels(eventlog.SiteField, query.sites...),
+		query.Labels = append(query.Labels, r.directory.addCamerasWithoutOrigin(makeLabels(eventlog.SiteField, query.sites...),
 			func(camera *cluster.Camera) bool {
 				return slices.ContainsFunc(camera.ListSitePeriods(), func(period cluster.SitePeriod) bool {
 					return slices.Contains(query.sites, period.Site)
@@ -87,52 +101,41 @@ func (s *server) parseEventQuery(call *request, eventType cluster.EventType, inp
 
 // checkEventsReachable refuses the time since this gateway lost control, every capture node and half of the event group.
 // The rest of the cluster may have continued.
-func (s *server) checkEventsReachable(call *request, interval clock.Interval) error {
-	if s.control.IsConnected() {
+func (r *eventReader) checkEventsReachable(call *request, interval clock.Interval) error {
+	if r.control.IsConnected() {
 		return nil
 	}
-	lastContact := s.feed.GetLastContact()
-	if interval.End <= lastContact || s.env.Clock.Now().Sub(lastContact) < eventlog.StreamTimeout {
+	lastContact := r.feed.GetLastContact()
+	if interval.End <= lastContact || r.env.Clock.Now().Sub(lastContact) < eventlog.StreamTimeout {
 		return nil
 	}
-	if err := s.events.ConfirmPair(call); err != nil {
+	if err := r.events.ConfirmPair(call); err != nil {
 		return fmt.Errorf("this gateway reaches no control or capture node: use another gateway, or an earlier end: %w", err)
 	}
 	return nil
 }
 
-// addCamerasWithoutOrigin extends labels to the matching cameras' events from the first release, which have no Origin.
-func (s *server) addCamerasWithoutOrigin(labels []eventlog.Label, matches func(*cluster.Camera) bool) []eventlog.Label {
-	cameras := s.cameras.List()
-	for index := range cameras {
-		if matches(&cameras[index]) {
-			labels = append(labels, eventlog.MakeLabel(eventlog.NoOriginField, cameras[index].ID))
-		}
-	}
-	return labels
-}
-
 // readEventPage returns query.Limit items, or fewer on the last page, and the key after which the next page starts.
 // convert returns an item for each event, or nil for one that does not match. Only a page that turns out to be
 // longer than unreservedItemCount waits for the list budget, so short alert lists never wait behind long replies.
-func readEventPage[Item any](ctx context.Context, s *server, call *request, query eventQuery,
+func readEventPage[Item any](ctx context.Context, r *eventReader, call *request, query eventQuery,
 	convert func([]cluster.Event) ([]*Item, error)) (items []Item, next *eventlog.Key, err error) {
 	items, limit := []Item{}, query.Limit
 	cursor := query.After
 	isReserved := false
 	defer func() {
 		if err == nil && !isReserved {
-			err = s.reserveShortList(call, len(items))
+			err = r.lists.reserveShortList(call, len(items))
 		}
 	}()
 	// One more match shows that the next page is not empty.
 	for query.Limit = min(limit, unreservedItemCount) + 1; ; {
-		page, err := s.listEvents(ctx, query.ListOptions)
+		page, err := r.listEvents(ctx, query.ListOptions)
 		if err != nil {
 			return nil, nil, err
 		}
 		events := slices.DeleteFunc(page.Events, func(event cluster.Event) bool {
-			return len(query.sites) > 0 && !slices.Contains(query.sites, s.getEventSite(&event))
+			return len(query.sites) > 0 && !slices.Contains(query.sites, r.directory.getEventSite(&event))
 		})
 		converted, err := convert(events)
 		if err != nil {
@@ -147,13 +150,13 @@ func readEventPage[Item any](ctx context.Context, s *server, call *request, quer
 		}
 		if query.After = page.Next; page.Next == nil {
 			if isReserved {
-				s.releaseListItems(call, limit-len(items))
+				r.lists.releaseListItems(call, limit-len(items))
 			}
 			return items, nil, nil
 		}
 		query.Limit = min(2*query.Limit, api.MaxPageSize)
 		if !isReserved && limit > unreservedItemCount {
-			if err := s.reserveListItems(call, limit); err != nil {
+			if err := r.lists.reserveListItems(call, limit); err != nil {
 				return nil, nil, err
 			}
 			isReserved, query.Limit = true, min(limit+1-len(items), api.MaxPageSize)
@@ -162,17 +165,17 @@ func readEventPage[Item any](ctx context.Context, s *server, call *request, quer
 }
 
 // listEvents returns one page. An empty interval has no events.
-func (s *server) listEvents(ctx context.Context, options eventlog.ListOptions) (eventlog.Page, error) {
+func (r *eventReader) listEvents(ctx context.Context, options eventlog.ListOptions) (eventlog.Page, error) {
 	if options.Interval.Start >= options.Interval.End {
 		return eventlog.Page{}, nil
 	}
-	return s.events.List(ctx, options)
+	return r.events.List(ctx, options)
 }
 
-func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions) ([]cluster.Event, error) {
+func (r *eventReader) listAllEvents(ctx context.Context, options eventlog.ListOptions) ([]cluster.Event, error) {
 	var events []cluster.Event
 	for options.Limit = api.MaxPageSize; len(events) < maxJoinedEvents; {
-		page, err := s.listEvents(ctx, options)
+		page, err := r.listEvents(ctx, options)
 		if events == nil {
 			events = page.Events
 		} else {
@@ -188,7 +191,7 @@ func (s *server) listAllEvents(ctx context.Context, options eventlog.ListOptions
 
 // listGapEvents is listAllEvents for gap events in ascending order. It divides options.Interval at the ascending
 // boundaries, and reads the parts concurrently.
-func (s *server) listGapEvents(ctx context.Context, options eventlog.ListOptions,
+func (r *eventReader) listGapEvents(ctx context.Context, options eventlog.ListOptions,
 	boundaries []clock.Time) ([]gapindex.Event, error) {
 	edges := slices.Concat([]clock.Time{options.Interval.Start}, boundaries, []clock.Time{options.Interval.End})
 	parts := make([][]gapindex.Event, len(edges)-1)
@@ -201,7 +204,7 @@ func (s *server) listGapEvents(ctx context.Context, options eventlog.ListOptions
 			Start: max(edges[index], options.Interval.Start), End: min(edges[index+1], options.Interval.End),
 		}
 		group.Go(func() error {
-			events, err := s.listAllEvents(ctx, part)
+			events, err := r.listAllEvents(ctx, part)
 			parts[index] = gapindex.ConvertEvents(events)
 			if eventCount.Add(int64(len(events))) > maxJoinedEvents {
 				return newTooManyEventsProblem(options.Type)

@@ -19,7 +19,7 @@ import (
 
 // eventStream writes server-sent events. Bulk events wait for the send window, and all others pass them.
 type eventStream struct {
-	server     *server
+	service    *feedService
 	call       *request
 	cameras    []string // empty selects all
 	urgent     *feed.Subscription
@@ -65,12 +65,12 @@ func (e *eventStream) run() error {
 		case <-granted:
 			err = e.writeBulkBatch()
 		case <-keepalive.C:
-			if err = e.server.refreshPrincipal(e.call); err == nil {
+			if err = e.service.authorizer.refreshPrincipal(e.call); err == nil {
 				err = e.writeKeepalive()
 			}
 		case <-e.call.Done():
 			return nil
-		case <-e.server.stopping:
+		case <-e.service.streams.stopping:
 			return nil
 		}
 	}
@@ -167,7 +167,7 @@ func (e *eventStream) encodeIfVisible(event *cluster.Event) ([]byte, error) {
 	if e.namesOnlyOtherCameras(event) {
 		return nil, nil
 	}
-	encoded, err := e.server.encodeEvent(event)
+	encoded, err := e.service.encodeEvent(event)
 	if err != nil {
 		return nil, err
 	}

@@ -17,8 +17,20 @@ var defaultEventTypes = []cluster.EventType{
 	cluster.EventAlert, cluster.EventAlertUpdate, cluster.EventSegment, cluster.EventGap, cluster.EventHealth,
 }
 
-func (s *server) addEventRoutes() {
-	addStreamRoute(s, route{
+// feedService encodes live events and streams them to consumers.
+type feedService struct {
+	feed          *feed.Feed
+	reader        limitedReader
+	alerts        *alertService
+	authorizer    *authorizer
+	directory     *cameraDirectory
+	streams       *streamSender
+	eventSlots    *slotLimit
+	encodedEvents eventCache
+}
+
+func (s *feedService) addRoutes(routes *router) {
+	addStreamRoute(routes, route{
 		id: "stream_events", method: http.MethodGet, path: "/events", role: auth.RoleViewer,
 		summary: "Stream the whole cluster's events, resumable on any gateway",
 	}, "text/event-stream", s.streamEvents)
@@ -32,7 +44,7 @@ type streamEventsInput struct {
 	State       bool   `query:"state" doc:"Also send a state event with complete, role and sites, at the start and at each change."`
 }
 
-func (s *server) streamEvents(call *request, input *streamEventsInput) error {
+func (s *feedService) streamEvents(call *request, input *streamEventsInput) error {
 	types, err := parseEventTypes(call)
 	if err != nil {
 		return err
@@ -66,7 +78,7 @@ func (s *server) streamEvents(call *request, input *streamEventsInput) error {
 		limitSendBuffer(call.httpRequest, eventSendBufferSize)
 		call.writer.Header().Set("X-Accel-Buffering", "no")
 		stream := &eventStream{
-			server: s, call: call, urgent: urgent, bulk: bulk, flow: s.openFlow(call), sendsState: input.State,
+			service: s, call: call, urgent: urgent, bulk: bulk, flow: s.streams.openFlow(call), sendsState: input.State,
 			cameras: urgentFilter.Cameras,
 		}
 		defer stream.flow.Close()

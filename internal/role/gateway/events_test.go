@@ -218,7 +218,7 @@ func TestCameraFilterAppliesToHealthEventsOfSeveralCameras(t *testing.T) {
 	f := newFixture(t)
 	consumer := startConsumer(t, f.client, apiclient.EventOptions{Types: []string{api.EventHealth}, Cameras: []string{"a"}})
 	for _, cameras := range [][]string{{"b", "c"}, {"a", "b"}, nil} {
-		f.server.broadcastHealth(api.Health{Kind: "test", Cameras: cameras})
+		f.server.eventFeed.broadcastHealth(api.Health{Kind: "test", Cameras: cameras})
 	}
 	for _, expected := range [][]string{{"a", "b"}, nil} {
 		receiveMatch(t, consumer, func(health api.Health) bool {

@@ -25,16 +25,16 @@ import (
 
 const sizeSampleCount = 60
 
-func (s *server) addEvidenceRoutes() {
-	addStreamRoute(s, route{
+func (s *playbackService) addEvidenceRoutes(routes *router) {
+	addStreamRoute(routes, route{
 		id: "export_evidence_zip", method: http.MethodGet, path: "/cameras/{id}/evidence.zip", role: auth.RoleViewer,
 		auditsView:       true,
 		servesRecordings: true,
 		summary:          "Download an interval as a zip file with an MP4 file and its signed manifest",
 	}, "application/zip", func(call *request, input *evidenceInput) error {
-		return s.writeEvidence(call, input, newZipContainer)
+		return s.writeEvidence(call, input, s.newZipContainer)
 	})
-	addStreamRoute(s, route{
+	addStreamRoute(routes, route{
 		id: "export_evidence", method: http.MethodGet, path: "/cameras/{id}/evidence", role: auth.RoleViewer,
 		auditsView:       true,
 		servesRecordings: true,
@@ -42,7 +42,7 @@ func (s *server) addEvidenceRoutes() {
 	}, "multipart/form-data", func(call *request, input *evidenceInput) error {
 		return s.writeEvidence(call, input, newMultipartContainer)
 	})
-	addStreamRoute(s, route{
+	addStreamRoute(routes, route{
 		id: "get_evidence_key", method: http.MethodGet, path: "/evidence-key.pem", role: auth.RoleViewer,
 		summary: "Get the public key that verifies this cluster's manifests",
 	}, "application/x-pem-file", func(call *request, _ *noInput) error {
@@ -63,8 +63,8 @@ type container struct {
 	createFile func(name string) (io.Writer, error)
 }
 
-func newZipContainer(output *bulkWriter, baseName string) container {
-	return wrapZipWriter(output.call, zip.NewWriter(output), baseName, output.server.env.Clock.Now())
+func (s *playbackService) newZipContainer(output *bulkWriter, baseName string) container {
+	return wrapZipWriter(output.call, zip.NewWriter(output), baseName, s.env.Clock.Now())
 }
 
 func wrapZipWriter(call *request, archive *zip.Writer, baseName string, modifiedAt clock.Time) container {
@@ -96,7 +96,7 @@ func (f *lazyFile) Write(data []byte) (size int, err error) {
 	return f.file.Write(data)
 }
 
-func (s *server) writeEvidence(call *request, input *evidenceInput,
+func (s *playbackService) writeEvidence(call *request, input *evidenceInput,
 	newContainer func(*bulkWriter, string) container) error {
 	interval, err := s.parseExportInterval(call, input.RangeQuery)
 	if err != nil {
@@ -106,8 +106,8 @@ func (s *server) writeEvidence(call *request, input *evidenceInput,
 		call.writer.Header().Set(api.EndTimeHeader, interval.End.String())
 	}
 	baseName := buildExportName(call.camera.ID, interval)
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		stored, err := s.findStoredVideo(call, interval)
+	return s.streams.streamVideo(call, interval, func(output *bulkWriter) error {
+		stored, err := s.recordings.findStoredVideo(call, interval)
 		if err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func (c container) closeWithFile(name string, content []byte) error {
 
 // exportCamera adds the video of the call's camera to files, without its first videoOffset bytes, and returns
 // the manifest of the whole video.
-func (s *server) exportCamera(call *request, interval clock.Interval, stored storedVideo, files container,
+func (s *playbackService) exportCamera(call *request, interval clock.Interval, stored storedVideo, files container,
 	videoOffset int64) (evidence.Manifest, error) {
 	videoFile, digester := &lazyFile{container: files,
 		name: buildExportName(call.camera.ID, interval) + evidence.VideoSuffix}, evidence.NewDigester()
@@ -160,7 +160,7 @@ func (s *server) exportCamera(call *request, interval clock.Interval, stored sto
 }
 
 // estimateSize extrapolates the rate of the first segments of interval to all that is recorded of it.
-func (s *server) estimateSize(call *request, interval clock.Interval, coverage videolog.Coverage) int64 {
+func (s *playbackService) estimateSize(call *request, interval clock.Interval, coverage videolog.Coverage) int64 {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
 	var recordedDuration, sampleDuration, sampleSize float64
@@ -175,7 +175,7 @@ func (s *server) estimateSize(call *request, interval clock.Interval, coverage v
 }
 
 // buildManifest reads the gaps after the video was written, so it also explains video that expired meanwhile.
-func (s *server) buildManifest(call *request, interval clock.Interval, stored storedVideo, content video.Content,
+func (s *playbackService) buildManifest(call *request, interval clock.Interval, stored storedVideo, content video.Content,
 	tailCause string) (evidence.Manifest, error) {
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
@@ -183,7 +183,7 @@ func (s *server) buildManifest(call *request, interval clock.Interval, stored st
 	if len(content) > 0 {
 		interval.Start = min(interval.Start, content[0].Start)
 	}
-	covered, err := s.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
+	covered, err := s.recordings.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
 	manifest := evidence.Manifest{
 		Camera: call.camera.ID, CameraName: cameraName, Site: call.getSite(),
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),

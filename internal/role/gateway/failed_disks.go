@@ -17,13 +17,13 @@ import (
 
 // listFailedIntervals returns the camera's losses if a member of epoch has a failed disk. Without one, a loss whose video
 // is listed is about to be withdrawn.
-func (s *server) listFailedIntervals(camera *cluster.Camera, epochNumber uint32) (intervals []clock.Interval) {
+func (x *recordingIndex) listFailedIntervals(camera *cluster.Camera, epochNumber uint32) (intervals []clock.Interval) {
 	if len(camera.Losses) == 0 {
 		return nil
 	}
 	epoch, _ := camera.GetEpoch(epochNumber)
 	if !slices.ContainsFunc(epoch.Nodeset, func(name string) bool {
-		member, _ := s.control.GetNode(name)
+		member, _ := x.control.GetNode(name)
 		return member.Capacity.HasFailedDisk
 	}) {
 		return nil
@@ -37,13 +37,13 @@ func (s *server) listFailedIntervals(camera *cluster.Camera, epochNumber uint32)
 }
 
 // excludeFailedVideo moves the lost parts of log.Runs to log.Unreadable.
-func (s *server) excludeFailedVideo(camera *cluster.Camera, log *gapindex.Log) {
+func (x *recordingIndex) excludeFailedVideo(camera *cluster.Camera, log *gapindex.Log) {
 	if len(camera.Losses) == 0 {
 		return
 	}
 	var runs []segment.Run
 	for _, run := range log.Runs {
-		stored := clock.SubtractIntervals(run.Interval(), s.listFailedIntervals(camera, run.Epoch))
+		stored := clock.SubtractIntervals(run.Interval(), x.listFailedIntervals(camera, run.Epoch))
 		for _, lost := range clock.SubtractIntervals(run.Interval(), stored) {
 			log.Unreadable = append(log.Unreadable, gapindex.Gap{Interval: lost, Cause: cluster.CauseDataLost})
 		}
@@ -57,9 +57,9 @@ func (s *server) excludeFailedVideo(camera *cluster.Camera, log *gapindex.Log) {
 }
 
 // checkNoneIsOnFailedDisks fails if the only copies of one of segments are on failed disks.
-func (s *server) checkNoneIsOnFailedDisks(camera *cluster.Camera, segments []videolog.SegmentInfo) error {
+func (x *recordingIndex) checkNoneIsOnFailedDisks(camera *cluster.Camera, segments []videolog.SegmentInfo) error {
 	for _, info := range segments {
-		if slices.ContainsFunc(s.listFailedIntervals(camera, info.Epoch), info.Interval().Overlaps) {
+		if slices.ContainsFunc(x.listFailedIntervals(camera, info.Epoch), info.Interval().Overlaps) {
 			return newProblem(http.StatusServiceUnavailable, "the video of camera %q at %s is only on failed disks: see "+
 				"GET /losses, and request an interval without it", camera.ID, info.Start)
 		}

@@ -29,14 +29,14 @@ func TestLostVideoOnAFailedDiskIsNotListedAsStored(t *testing.T) {
 		Losses: []cluster.Loss{{Interval: lost, Cause: cluster.CauseDataLost}},
 	}
 	log := gapindex.Log{Runs: []segment.Run{run}}
-	f.server.excludeFailedVideo(camera, &log)
+	f.server.recordings.excludeFailedVideo(camera, &log)
 	require.Equal(t, gapindex.Log{Runs: []segment.Run{run}}, log, "the disks have returned")
-	require.NoError(t, f.server.checkNoneIsOnFailedDisks(camera, segments))
+	require.NoError(t, f.server.recordings.checkNoneIsOnFailedDisks(camera, segments))
 
 	camera.Epochs[0].Nodeset[1] = "record-3"
-	f.server.excludeFailedVideo(camera, &log)
+	f.server.recordings.excludeFailedVideo(camera, &log)
 	require.Equal(t, []gapindex.Gap{{Interval: lost, Cause: cluster.CauseDataLost}}, log.Unreadable)
 	require.Len(t, log.Runs, 2)
 	require.Equal(t, lost, clock.Interval{Start: log.Runs[0].End, End: log.Runs[1].Start})
-	require.ErrorContains(t, f.server.checkNoneIsOnFailedDisks(camera, segments), "only on failed disks")
+	require.ErrorContains(t, f.server.recordings.checkNoneIsOnFailedDisks(camera, segments), "only on failed disks")
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestGapEventHasAnIDInItsData(t *testing.T) {
-	data, err := new(server).encodeEventData(&cluster.Event{Camera: "a", ID: "1", Gap: &cluster.Gap{}})
+	data, err := new(feedService).encodeEventData(&cluster.Event{Camera: "a", ID: "1", Gap: &cluster.Gap{}})
 	require.NoError(t, err)
 	require.Contains(t, string(data), `"id":"a-1"`)
 }

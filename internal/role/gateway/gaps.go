@@ -1,22 +1,17 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
-	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/video"
@@ -33,79 +28,6 @@ const (
 	maxUnpagedRunCount = 200_000
 )
 
-func (s *server) addGapRoutes() {
-	addRoute(s, route{
-		id: "list_gaps", method: http.MethodGet, path: "/cameras/{id}/gaps", role: auth.RoleViewer,
-		servesRecordings: true,
-		summary:          "List the gaps that overlap an interval, with their causes, in order",
-	}, s.listGaps)
-	addRoute(s, route{
-		id: "get_timeline", method: http.MethodGet, path: "/cameras/{id}/timeline", role: auth.RoleViewer,
-		servesRecordings: true,
-		summary:          "Get the recorded intervals, gaps, holds and alerts that overlap an interval",
-	}, s.getTimeline)
-}
-
-func (s *server) listGaps(call *request, input *cameraListInput) (*jsonReply[api.Page[api.Gap]], error) {
-	interval, err := input.parseRemainingInterval(call)
-	if err != nil {
-		return nil, err
-	}
-	covered, err := s.readCoverage(call, &call.camera, interval, input.Limit+1)
-	if err != nil {
-		return nil, err
-	}
-	page, err := selectPage(call, input.PageQuery, covered.gaps, func(gap gapindex.Gap) clock.Time { return gap.End })
-	if err != nil {
-		return nil, err
-	}
-	if page.NextCursor == "" && covered.truncatedAt != 0 {
-		page.NextCursor = encodeCursor(call, covered.truncatedAt)
-	}
-	return replyWithPage(page, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
-}
-
-type timelineInput struct {
-	CameraPath
-	RangeQuery
-	AlertLimit    int `query:"alert_limit" default:"1000" minimum:"1" maximum:"10000"`
-	RecordedLimit int `query:"recorded_limit" minimum:"1" maximum:"100000" doc:"Most recorded intervals; with more, the reply has next_start. Without it the reply is complete, or 422 above 200,000."`
-}
-
-func (s *server) getTimeline(call *request, input *timelineInput) (*jsonReply[api.Timeline], error) {
-	interval, err := input.parseRecordedInterval(call)
-	if err != nil {
-		return nil, err
-	}
-	result := api.Timeline{Holds: listCameraHolds(call, &call.camera, interval)}
-	start := max(interval.Start, call.camera.AdmittedAt)
-	result.Interval = convertInterval(clock.Interval{Start: start, End: max(start, min(interval.End, s.env.Clock.Now()))})
-	group, ctx := errgroup.WithContext(call)
-	group.Go(func() error {
-		covered, err := s.readCoverage(ctx, &call.camera, interval, cmp.Or(input.RecordedLimit, maxUnpagedRunCount))
-		if err == nil && input.RecordedLimit == 0 && covered.truncatedAt != 0 {
-			return newProblem(http.StatusUnprocessableEntity, "the interval has more than %d recorded intervals: "+
-				"move start and end closer together, or set recorded_limit and follow next_start", maxUnpagedRunCount)
-		}
-		result.Recorded = convertSlice(covered.recorded, convertInterval)
-		result.Gaps = convertSlice(covered.gaps, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
-		result.NextStart = api.ConvertOptionalTime(covered.truncatedAt)
-		return err
-	})
-	group.Go(func() error {
-		alerts, next, err := s.readAlerts(ctx, call, eventlog.ListOptions{
-			Cameras: []string{call.camera.ID}, Interval: interval, Descending: true, Limit: input.AlertLimit,
-		})
-		result.Alerts, result.AlertsTruncated = alerts, next != nil
-		return err
-	})
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	s.markStaleAlerts(result.Alerts)
-	return replyWith(result)
-}
-
 // coverage has the recorded intervals, clipped to a requested interval, and the whole gaps that overlap it.
 type coverage struct {
 	recorded []clock.Interval
@@ -115,21 +37,21 @@ type coverage struct {
 }
 
 // readCoverage returns the coverage of interval up to the end of its first runLimit runs.
-func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval,
+func (x *recordingIndex) readCoverage(ctx context.Context, camera *cluster.Camera, interval clock.Interval,
 	runLimit int) (result coverage, err error) {
-	owner, _ := s.control.GetNode(camera.Owner)
+	owner, _ := x.control.GetNode(camera.Owner)
 	facts := gapindex.Facts{
-		Camera: *camera, OwnerDownSince: owner.DownSince, ExpiryTime: s.control.GetSettings().ExpiryTime, Now: s.env.Clock.Now(),
+		Camera: *camera, OwnerDownSince: owner.DownSince, ExpiryTime: x.control.GetSettings().ExpiryTime, Now: x.env.Clock.Now(),
 	}
 	interval.Start = max(interval.Start, camera.AdmittedAt)
 	if interval.Start >= min(interval.End, facts.Now) {
 		return result, nil
 	}
-	getLiveCamera := sync.OnceValue(func() monitor.Camera { return s.cameras.GetStatus(ctx, camera) })
+	getLiveCamera := sync.OnceValue(func() monitor.Camera { return x.cameras.GetStatus(ctx, camera) })
 	if interval.End >= facts.Now.Add(-windowMargin) {
 		go getLiveCamera() // in parallel, so that a paused owner costs one timeout and not two
 	}
-	if facts.Log, err = s.readLogAround(ctx, facts, interval, runLimit); err != nil {
+	if facts.Log, err = x.readLogAround(ctx, facts, interval, runLimit); err != nil {
 		return result, fmt.Errorf("list the video of camera %q: %w", camera.ID, err)
 	}
 	if facts.Log.Window.End < interval.End {
@@ -141,12 +63,12 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 		}
 	}
 	if runCount := int64(min(len(facts.Log.Runs), maxListedItemCount)); runCount > unreservedItemCount {
-		if s.gapEventBudget.Acquire(ctx, runCount) != nil {
+		if x.gapEventBudget.Acquire(ctx, runCount) != nil {
 			return result, newListBudgetProblem()
 		}
-		defer s.gapEventBudget.Release(runCount)
+		defer x.gapEventBudget.Release(runCount)
 	}
-	if err := s.readGapEvents(ctx, &facts, interval); err != nil {
+	if err := x.readGapEvents(ctx, &facts, interval); err != nil {
 		return result, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)
 	}
 	result.recorded = video.JoinRuns(facts.Log.Runs, interval)
@@ -157,12 +79,12 @@ func (s *server) readCoverage(ctx context.Context, camera *cluster.Camera, inter
 }
 
 // readGapEvents sets facts.Events to those that explain the gaps in interval.
-func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, interval clock.Interval) error {
+func (x *recordingIndex) readGapEvents(ctx context.Context, facts *gapindex.Facts, interval clock.Interval) error {
 	options := eventlog.ListOptions{Type: cluster.EventGap, Cameras: []string{facts.Camera.ID}, PackGaps: true}
 	for _, held := range facts.Log.ListHeldExpiredIntervals(facts.Camera) {
 		latest := options
 		latest.Interval, latest.Descending, latest.Limit = clock.Interval{End: held.End}, true, marginRunCount
-		page, err := s.listEvents(ctx, latest)
+		page, err := x.eventReader.listEvents(ctx, latest)
 		if err != nil {
 			return err
 		}
@@ -177,14 +99,14 @@ func (s *server) readGapEvents(ctx context.Context, facts *gapindex.Facts, inter
 	for index := runsPerEventRead; index < len(facts.Log.Runs); index += runsPerEventRead {
 		boundaries = append(boundaries, facts.Log.Runs[index].Start)
 	}
-	events, err := s.listGapEvents(ctx, options, boundaries)
+	events, err := x.eventReader.listGapEvents(ctx, options, boundaries)
 	facts.Events = events
 	return err
 }
 
 // readLogAround returns a window that cuts no gap that overlaps interval. It ends within interval if that has more
 // than runLimit runs. A side that cuts a gap grows to the nearest video, and then to the end of the log.
-func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interval clock.Interval,
+func (x *recordingIndex) readLogAround(ctx context.Context, facts gapindex.Facts, interval clock.Interval,
 	runLimit int) (gapindex.Log, error) {
 	addMargins := func(inner clock.Interval) clock.Interval {
 		outer := clock.Interval{Start: max(facts.Camera.AdmittedAt, inner.Start.Add(-windowMargin)), End: clock.MaxTime}
@@ -195,7 +117,7 @@ func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interv
 	}
 	window, leadingRunCount := addMargins(interval), marginRunCount
 	for attempt := 0; ; attempt++ {
-		listed, err := s.reader.ListFirstRuns(ctx, facts.Camera.ID, window, leadingRunCount+runLimit)
+		listed, err := x.reader.ListFirstRuns(ctx, facts.Camera.ID, window, leadingRunCount+runLimit)
 		if err != nil {
 			return gapindex.Log{}, err
 		}
@@ -214,9 +136,9 @@ func (s *server) readLogAround(ctx context.Context, facts gapindex.Facts, interv
 				log.Unreadable = append(log.Unreadable, gapindex.Gap(missing))
 			}
 		}
-		s.excludeFailedVideo(&facts.Camera, &log)
+		x.excludeFailedVideo(&facts.Camera, &log)
 		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses,
-			s.control.GetSettings().GetLatestExpiryTime())
+			x.control.GetSettings().GetLatestExpiryTime())
 		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, clock.Interval{
 			Start: interval.Start, End: min(interval.End, log.Window.End),
 		})

@@ -140,10 +140,10 @@ func TestGapsInAHoldKeepTheirCausesWhenLaterEpochsArePruned(t *testing.T) {
 	view := prunedView{f.server.control, cluster.Hold{Interval: clock.Interval{Start: at(15), End: at(41)}}}
 	reader := videolog.NewReader(f.control.NewEnv(t, "reader", cluster.RoleGateway).GetVideoEnvironment(), view)
 	defer reader.Close()
-	s := &server{env: f.server.env, dependencies: f.server.dependencies, cameras: f.server.cameras}
-	s.reader.Reader = reader
+	recordings := *f.server.recordings
+	recordings.reader.Reader = reader
 	camera, _ := view.GetCamera("a")
-	covered, err := s.readCoverage(t.Context(), &camera, clock.Interval{Start: admission, End: at(61)}, 100)
+	covered, err := recordings.readCoverage(t.Context(), &camera, clock.Interval{Start: admission, End: at(61)}, 100)
 	require.NoError(t, err)
 	expected := slices.Concat([]cluster.GapCause{cluster.CauseExpired}, causes, []cluster.GapCause{cluster.CauseExpired})
 	require.Equal(t, expected,

@@ -83,10 +83,10 @@ func (s *server) run(ctx context.Context, listener net.Listener) error {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.stopping = ctx.Done()
+	context.AfterFunc(ctx, func() { close(s.streams.stopping) })
 	s.monitor.Refresh(ctx)
 	for _, task := range s.backgroundTasks {
 		tasks.Go(func() { task(ctx) })
 	}
-	return serveHTTP(ctx, s.env, listener, s, newSlotLimit(s.env.Metrics, "connection", s.config.APIMaxConnections))
+	return serveHTTP(ctx, s.env, listener, s.router, newSlotLimit(s.env.Metrics, "connection", s.config.APIMaxConnections))
 }

@@ -28,26 +28,26 @@ const (
 	maxMediaSegmentDuration = 10 * time.Minute
 )
 
-func (s *server) addHLSRoutes() {
+func (s *playbackService) addHLSRoutes(routes *router) {
 	declare := func(id, path, summary string) route {
 		return route{
 			id: id, method: http.MethodGet, path: path, summary: summary, role: auth.RoleViewer, acceptsLink: true,
 			auditsView: id != "read_hls_init", servesRecordings: id != "view_live",
 		}
 	}
-	addStreamRoute(s, declare("view_recording", "/cameras/{id}/video.m3u8", "Play an interval of at most 6 hours as HLS"),
+	addStreamRoute(routes, declare("view_recording", "/cameras/{id}/video.m3u8", "Play an interval of at most 6 hours as HLS"),
 		playlistContentType, s.writePlaylist)
-	addStreamRoute(s, declare("view_live", "/cameras/{id}/live.m3u8", "Play the newest recorded video as live HLS"),
+	addStreamRoute(routes, declare("view_live", "/cameras/{id}/live.m3u8", "Play the newest recorded video as live HLS"),
 		playlistContentType, s.writeLivePlaylist)
-	addStreamRoute(s,
+	addStreamRoute(routes,
 		declare("read_hls_init", "/cameras/{id}/hls/init.mp4", "Get the initialization section that a playlist names"),
 		"video/mp4", s.writeInitSection)
-	addStreamRoute(s, declare("read_hls_segment", "/cameras/{id}/hls/segment.m4s",
+	addStreamRoute(routes, declare("read_hls_segment", "/cameras/{id}/hls/segment.m4s",
 		"Get a media segment that a playlist names"),
 		"video/mp4", s.writeMediaSegment)
 }
 
-func (s *server) writePlaylist(call *request, input *VideoQuery) error {
+func (s *playbackService) writePlaylist(call *request, input *VideoQuery) error {
 	interval, err := s.parseVideoInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ type livePlaylistInput struct {
 }
 
 // writeLivePlaylist first replies with a master playlist, whose one variant carries the anchor.
-func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) error {
+func (s *playbackService) writeLivePlaylist(call *request, input *livePlaylistInput) error {
 	now := s.env.Clock.Now()
 	recent := clock.Interval{Start: now.Add(-maxLiveAge), End: now}
 	if input.Origin != 0 {
@@ -87,7 +87,7 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 	if err := call.checkLinkScope(clock.Interval{Start: recent.Start, End: clock.MaxTime}); err != nil {
 		return err
 	}
-	return s.streamVideo(call, recent, func(output *bulkWriter) error {
+	return s.streams.streamVideo(call, recent, func(output *bulkWriter) error {
 		if input.Origin != 0 {
 			playlist, err := s.library.BuildLivePlaylist(call, &call.camera, video.LiveAnchor{
 				Origin: recent.Start, Epoch: input.Epoch, TargetDuration: time.Duration(input.Target) * time.Second,
@@ -107,14 +107,14 @@ func (s *server) writeLivePlaylist(call *request, input *livePlaylistInput) erro
 }
 
 // findLiveAnchor returns mp4mux.ErrNoFrames only if the camera's owner has no video of recent either.
-func (s *server) findLiveAnchor(call *request, recent clock.Interval) (video.LiveAnchor, error) {
+func (s *playbackService) findLiveAnchor(call *request, recent clock.Interval) (video.LiveAnchor, error) {
 	permitted, err := s.limitLiveVideoToSites(call, recent)
 	if err != nil || permitted.Start == permitted.End {
 		return video.LiveAnchor{}, cmp.Or(err, mp4mux.ErrNoFrames)
 	}
 	anchor, err := s.library.FindLiveAnchor(call, call.camera.ID, permitted.Start)
 	if errors.Is(err, mp4mux.ErrNoFrames) {
-		err = cmp.Or(s.checkAcknowledged(call, permitted, videolog.Coverage{}), err)
+		err = cmp.Or(s.recordings.checkAcknowledged(call, permitted, videolog.Coverage{}), err)
 	}
 	return anchor, err
 }
@@ -152,7 +152,7 @@ type initSectionInput struct {
 	Parameters string `query:"parameters" maxLength:"32768" doc:"Set by the gateway in a playlist, instead of start and end."`
 }
 
-func (s *server) writeInitSection(call *request, input *initSectionInput) error {
+func (s *playbackService) writeInitSection(call *request, input *initSectionInput) error {
 	if input.Parameters != "" {
 		var parameters media.Parameters
 		encoded, _ := base64.RawURLEncoding.DecodeString(input.Parameters)
@@ -165,7 +165,7 @@ func (s *server) writeInitSection(call *request, input *initSectionInput) error 
 	if err != nil {
 		return err
 	}
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
+	return s.streams.streamVideo(call, interval, func(output *bulkWriter) error {
 		parameters, err := s.library.FindParameters(call, call.camera.ID, interval)
 		if err != nil {
 			return err
@@ -180,7 +180,7 @@ type mediaSegmentInput struct {
 	StartsDecoding bool  `query:"starts_decoding" doc:"Omit the frames that refer to earlier video."`
 }
 
-func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) error {
+func (s *playbackService) writeMediaSegment(call *request, input *mediaSegmentInput) error {
 	interval, err := s.parseVideoInterval(call, input.RangeQuery)
 	origin := clock.Time(input.Origin)
 	switch {
@@ -200,7 +200,7 @@ func (s *server) writeMediaSegment(call *request, input *mediaSegmentInput) erro
 		return err
 	}
 	call.auditDetail = describeNearbyVideo(interval.Start)
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
+	return s.streams.streamVideo(call, interval, func(output *bulkWriter) error {
 		return s.library.WriteMediaSegment(call, output, call.camera.ID,
 			video.MediaSegment{Interval: interval, StartsDecoding: input.StartsDecoding}, origin)
 	})

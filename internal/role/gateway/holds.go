@@ -8,12 +8,16 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/videolog"
 )
 
@@ -24,24 +28,41 @@ const (
 	holdConfirmationTimeout = 5 * time.Second
 )
 
-func (s *server) addHoldRoutes() {
-	addRoute(s, route{
+// holdService keeps intervals of video past retention.
+type holdService struct {
+	env        *node.Env
+	control    *controlclient.Client
+	reader     limitedReader
+	cameras    *monitor.Cameras
+	authorizer *authorizer
+	auditor    *auditor
+	lists      *listLimiter
+}
+
+func (s *holdService) addRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_holds", method: http.MethodGet, path: "/holds", role: auth.RoleViewer,
 		readsView:        true,
 		servesRecordings: true,
 		summary:          "List holds, ordered by camera and start",
 	}, s.listHolds)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "create_hold", method: http.MethodPost, path: "/cameras/{id}/holds", role: auth.RoleOperator,
 		status:           http.StatusCreated,
 		servesRecordings: true,
 		summary:          "Keep an interval of video past retention",
 	}, s.createHold)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "release_hold", method: http.MethodDelete, path: "/cameras/{id}/holds/{hold_id}", role: auth.RoleAdmin,
 		servesRecordings: true,
 		summary:          "Release a hold; its video is deleted if it is past retention",
 	}, s.releaseHold)
+	addRoute(routes, route{
+		id: "create_case_holds", method: http.MethodPost, path: "/case-holds", role: auth.RoleOperator,
+		status:           http.StatusCreated,
+		servesRecordings: true,
+		summary:          "Keep an interval of up to 64 cameras past retention, as one hold for each",
+	}, s.createCaseHolds)
 }
 
 type listHoldsInput struct {
@@ -49,8 +70,8 @@ type listHoldsInput struct {
 	PageQuery
 }
 
-func (s *server) listHolds(call *request, input *listHoldsInput) (*jsonReply[api.Page[api.Hold]], error) {
-	cameraIDs, err := s.findFilterCameras(call)
+func (s *holdService) listHolds(call *request, input *listHoldsInput) (*jsonReply[api.Page[api.Hold]], error) {
+	cameraIDs, err := s.authorizer.findFilterCameras(call)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +88,7 @@ func (s *server) listHolds(call *request, input *listHoldsInput) (*jsonReply[api
 			selected, holdCount = append(selected, camera), holdCount+len(camera.Holds)
 		}
 	}
-	if err := s.reserveListItems(call, min(holdCount, input.Limit)); err != nil {
+	if err := s.lists.reserveListItems(call, min(holdCount, input.Limit)); err != nil {
 		return nil, err
 	}
 	holds := []api.Hold{}
@@ -89,7 +110,7 @@ type createHoldInput struct {
 	Body api.HoldRequest
 }
 
-func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[api.Hold], error) {
+func (s *holdService) createHold(call *request, input *createHoldInput) (*jsonReply[api.Hold], error) {
 	interval := clock.Interval{Start: convertTime(input.Body.Start), End: convertTime(input.Body.End)}
 	if duration := interval.End.Sub(interval.Start); duration <= 0 || duration > maxHoldDuration {
 		return nil, newFieldProblem("body.end", input.Body.End.Format(time.RFC3339Nano),
@@ -120,7 +141,7 @@ func (s *server) createHold(call *request, input *createHoldInput) (*jsonReply[a
 }
 
 // putUnlessHeld stores hold, or returns the one that an earlier attempt of the same request has stored.
-func (s *server) putUnlessHeld(call *request, hold cluster.Hold) (cluster.Hold, error) {
+func (s *holdService) putUnlessHeld(call *request, hold cluster.Hold) (cluster.Hold, error) {
 	camera, err := s.control.FetchCamera(call, call.camera.ID)
 	if err != nil {
 		return hold, err
@@ -135,7 +156,7 @@ func (s *server) putUnlessHeld(call *request, hold cluster.Hold) (cluster.Hold, 
 
 // isCertainlyEmpty is false when in doubt, because refusing a hold can lose evidence. A capture node may
 // still import video into any gap, so only the time before the admission and expired time count.
-func (s *server) isCertainlyEmpty(call *request, interval clock.Interval) bool {
+func (s *holdService) isCertainlyEmpty(call *request, interval clock.Interval) bool {
 	if interval.End > max(s.control.GetSettings().GetLatestExpiryTime(), call.camera.AdmittedAt) {
 		return false
 	}
@@ -150,7 +171,7 @@ type releaseHoldInput struct {
 	HoldID string `path:"hold_id"`
 }
 
-func (s *server) releaseHold(call *request, input *releaseHoldInput) (*noContent, error) {
+func (s *holdService) releaseHold(call *request, input *releaseHoldInput) (*noContent, error) {
 	if err := s.control.SyncView(call); err != nil {
 		return nil, err
 	}
@@ -198,4 +219,46 @@ func convertHold(cameraID string, hold cluster.Hold) api.Hold {
 
 func describeHold(hold cluster.Hold) string {
 	return fmt.Sprintf("hold %s, %s: %s", hold.ID, describeInterval(hold.Interval), hold.Reason)
+}
+
+type caseHoldInput struct {
+	Body api.CaseHoldRequest
+}
+
+// createCaseHolds keeps the holds that it has made when another fails, because releasing them could lose evidence.
+func (s *holdService) createCaseHolds(call *request, input *caseHoldInput) (*jsonReply[api.Page[api.Hold]], error) {
+	calls, err := s.authorizer.splitCall(call, "body.cameras", input.Body.Cameras)
+	if err != nil {
+		return nil, err
+	}
+	interval := clock.Interval{Start: convertTime(input.Body.Start), End: convertTime(input.Body.End)}
+	call.auditDetail = fmt.Sprintf("%d cameras, %s: %s", len(calls), describeInterval(interval), input.Body.Reason)
+	holds, errs := make([]api.Hold, len(calls)), make([]error, len(calls))
+	var group sync.WaitGroup
+	for index, cameraCall := range calls {
+		group.Go(func() {
+			reply, err := s.createHold(cameraCall, &createHoldInput{Body: input.Body.HoldRequest})
+			if err == nil {
+				holds[index] = reply.Body
+			}
+			errs[index] = err
+		})
+	}
+	group.Wait()
+	holds = slices.DeleteFunc(holds, func(hold api.Hold) bool { return hold.ID == "" })
+	var omittedIDs []string
+	for index, err := range errs {
+		if err != nil {
+			omittedIDs = append(omittedIDs, calls[index].camera.ID)
+		} else {
+			s.auditor.recordPart(call, calls[index], http.StatusCreated)
+		}
+	}
+	if len(omittedIDs) > 0 {
+		problem := *convertError(cmp.Or(errs...))
+		problem.Detail = fmt.Sprintf("%d of %d cameras are held, but not %q: %s", len(holds), len(calls), omittedIDs,
+			problem.Detail)
+		return nil, &problem
+	}
+	return replyWith(api.Page[api.Hold]{Items: holds})
 }

@@ -14,8 +14,8 @@ import (
 // maxLayoutCount applies to each user. controlclient.MaxDocumentBytes also limits the total size of a user's layouts.
 const maxLayoutCount = 40
 
-func (s *server) addLayoutRoutes() {
-	addRoute(s, route{
+func (s *accountService) addLayoutRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_layouts", method: http.MethodGet, path: "/session/layouts", role: auth.RoleViewer,
 		readsView: true,
 		summary:   "List the caller's saved layouts of the video wall",
@@ -24,7 +24,7 @@ func (s *server) addLayoutRoutes() {
 		return replyWithPage(api.Page[auth.Layout]{Items: layouts},
 			func(layout auth.Layout) api.Layout { return api.Layout(layout) })
 	})
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "put_layout", method: http.MethodPut, path: "/session/layouts", role: auth.RoleViewer,
 		summary: "Save a layout under its name; one without cameras is deleted",
 	}, s.putLayout)
@@ -34,13 +34,13 @@ type putLayoutInput struct {
 	Body api.Layout
 }
 
-func (s *server) putLayout(call *request, input *putLayoutInput) (*noContent, error) {
+func (s *accountService) putLayout(call *request, input *putLayoutInput) (*noContent, error) {
 	layout := auth.Layout{Name: strings.TrimSpace(input.Body.Name), Cameras: input.Body.Cameras}
 	if layout.Name == "" {
 		return nil, newFieldProblem("body.name", input.Body.Name, "it is blank: enter a name")
 	}
 	for _, id := range layout.Cameras {
-		if _, err := s.findCamera(call, id); err != nil {
+		if _, err := s.authorizer.findCamera(call, id); err != nil {
 			return nil, err
 		}
 	}

@@ -47,11 +47,11 @@ func TestConnectionsAboveTheLimitAreClosedUntilOneEnds(t *testing.T) {
 
 func TestRequestsAboveTheLimitAreRefusedUntilOneEnds(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.APIMaxConnections = 1 })
-	require.True(t, f.server.requestSlots.acquireSlot(clientKey{}))
+	require.True(t, f.server.router.requestSlots.acquireSlot(clientKey{}))
 	refused := f.get("/cameras")
 	require.Equal(t, http.StatusServiceUnavailable, refused.status)
 	require.Contains(t, refused.body, "--api-max-connections")
-	f.server.requestSlots.releaseSlot(clientKey{})
+	f.server.router.requestSlots.releaseSlot(clientKey{})
 	for range 2 {
 		require.Equal(t, http.StatusOK, f.get("/cameras").status)
 	}
@@ -65,16 +65,16 @@ func TestOneClientsResponsesHaveBoundedMemory(t *testing.T) {
 		route: &route{servesRecordings: true}, httpRequest: &http.Request{RemoteAddr: "127.0.0.1:1"},
 		principal: auth.Principal{Name: "token:bootstrap"},
 	}
-	for f.server.reserveShortList(call, unreservedItemCount) == nil {
+	for f.server.lists.reserveShortList(call, unreservedItemCount) == nil {
 		require.LessOrEqual(t, call.listSlotCount*itemsPerListSlot, maxShortListItemCount)
 	}
 	require.Equal(t, http.StatusServiceUnavailable, f.get("/cameras/a/segments").status)
 	require.Equal(t, http.StatusOK, f.send(f.createToken("viewer").Token, http.MethodGet, "/cameras/a/segments", "").status)
-	f.server.releaseLists(call)
+	f.server.lists.releaseLists(call)
 	require.Equal(t, http.StatusOK, f.get("/cameras/a/segments").status)
 
 	call.camera.Spec.BitrateMbps = 10 * mbpsPerSlot
-	require.NoError(t, f.server.videoSlots.runInSlot(call, func() error {
+	require.NoError(t, f.server.streams.videoSlots.runInSlot(call, func() error {
 		require.Contains(t, f.get("/cameras/a/video.mp4").body, "video_streams")
 		return nil
 	}))

@@ -18,8 +18,8 @@ const (
 	unlimitedLinkLifetime = 100 * 365 * 24 * time.Hour
 )
 
-func (s *server) addLinkRoutes() {
-	addRoute(s, route{
+func (s *playbackService) addLinkRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "create_playback_link", method: http.MethodPost, path: "/cameras/{id}/playback-links", role: auth.RoleViewer,
 		servesRecordings: true, summary: "Create expiring URLs for players that cannot send a token, such as VLC and ffplay",
 	}, s.createPlaybackLink)
@@ -30,7 +30,7 @@ type playbackLinkInput struct {
 	Body *api.PlaybackLinkRequest
 }
 
-func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*jsonReply[api.PlaybackLink], error) {
+func (s *playbackService) createPlaybackLink(call *request, input *playbackLinkInput) (*jsonReply[api.PlaybackLink], error) {
 	body := cmp.Or(input.Body, &api.PlaybackLinkRequest{})
 	now := s.env.Clock.Now()
 	lifetime := cmp.Or(time.Duration(body.TTLSeconds)*time.Second, defaultLinkLifetime)
@@ -46,7 +46,7 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 		return signatureParameter + "=" + s.auth.SignLink(call.principal,
 			auth.LinkScope{Camera: call.camera.ID, Interval: interval}, link.ExpiresAt)
 	}
-	cameraURL := s.getPublicURL(call) + api.BasePath + "/cameras/" + call.camera.ID
+	cameraURL := call.getPublicURL() + api.BasePath + "/cameras/" + call.camera.ID
 	if body.Start == nil && body.End == nil {
 		if !call.principal.HasSite(call.getSite()) {
 			return nil, newSiteProblem(call.principal, call.camera.ID)
@@ -57,7 +57,7 @@ func (s *server) createPlaybackLink(call *request, input *playbackLinkInput) (*j
 			Start: now.Add(-maxLiveAge - time.Second), End: clock.MaxTime,
 		})
 		link.HLSURL, link.LiveMP4URL = cameraURL+"/live.m3u8?"+query, cameraURL+"/live.mp4?"+query
-		link.RTSPURL = s.buildRTSPURL(call, query)
+		link.RTSPURL = s.live.buildRTSPURL(call, query)
 		return replyWith(link)
 	}
 	if body.Start == nil || body.End == nil || !body.End.After(*body.Start) {
@@ -90,9 +90,9 @@ func (r *request) getOrigin() string {
 }
 
 // getPublicURL returns the URL under which the caller reaches the gateway's root.
-func (s *server) getPublicURL(call *request) string {
-	forwarded := call.getOrigin() + call.getForwardedHeader("X-Forwarded-Prefix")
-	return strings.TrimRight(cmp.Or(s.config.PublicURL, forwarded), "/")
+func (r *request) getPublicURL() string {
+	forwarded := r.getOrigin() + r.getForwardedHeader("X-Forwarded-Prefix")
+	return strings.TrimRight(cmp.Or(r.publicURL, forwarded), "/")
 }
 
 func checkPublicURL(text string) error {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/http"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/faircam/faircam/internal/api"
 )
 
@@ -17,9 +19,15 @@ const (
 	itemsPerListSlot      = unreservedItemCount / reservedSlotsPerClient
 )
 
+// listLimiter bounds the memory of the lists that are being built or sent.
+type listLimiter struct {
+	listSlots  *slotLimit
+	listBudget *semaphore.Weighted
+}
+
 // reserveListItems waits until itemCount more items fit in maxListedItemCount. They are released after the reply.
-func (s *server) reserveListItems(call *request, itemCount int) error {
-	if s.listBudget.Acquire(call, int64(itemCount)) != nil {
+func (l *listLimiter) reserveListItems(call *request, itemCount int) error {
+	if l.listBudget.Acquire(call, int64(itemCount)) != nil {
 		return newListBudgetProblem()
 	}
 	call.listedItemCount += int64(itemCount)
@@ -27,15 +35,15 @@ func (s *server) reserveListItems(call *request, itemCount int) error {
 }
 
 // releaseListItems returns the part of a reservation that the reply does not need.
-func (s *server) releaseListItems(call *request, itemCount int) {
+func (l *listLimiter) releaseListItems(call *request, itemCount int) {
 	call.listedItemCount -= int64(itemCount)
-	s.listBudget.Release(int64(itemCount))
+	l.listBudget.Release(int64(itemCount))
 }
 
 // reserveShortList accounts for a list that has been read without a reservation. It never waits.
-func (s *server) reserveShortList(call *request, itemCount int) error {
+func (l *listLimiter) reserveShortList(call *request, itemCount int) error {
 	count := itemCount / itemsPerListSlot
-	if count > 0 && !s.listSlots.acquireSlots(call.getClientKey(), count) {
+	if count > 0 && !l.listSlots.acquireSlots(call.getClientKey(), count) {
 		return newListBudgetProblem()
 	}
 	call.listSlotCount += count
@@ -43,10 +51,10 @@ func (s *server) reserveShortList(call *request, itemCount int) error {
 }
 
 // releaseLists ends the call's reservations.
-func (s *server) releaseLists(call *request) {
-	s.listBudget.Release(call.listedItemCount)
+func (l *listLimiter) releaseLists(call *request) {
+	l.listBudget.Release(call.listedItemCount)
 	if call.listSlotCount > 0 {
-		s.listSlots.releaseSlots(call.getClientKey(), call.listSlotCount)
+		l.listSlots.releaseSlots(call.getClientKey(), call.listSlotCount)
 	}
 }
 

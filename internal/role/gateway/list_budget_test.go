@@ -19,8 +19,8 @@ import (
 func (f *fixture) exhaustListBudget() (release func()) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), testTimeout)
 	defer cancel()
-	require.NoError(f.t, f.server.listBudget.Acquire(ctx, maxListedItemCount))
-	return func() { f.server.listBudget.Release(maxListedItemCount) }
+	require.NoError(f.t, f.server.lists.listBudget.Acquire(ctx, maxListedItemCount))
+	return func() { f.server.lists.listBudget.Release(maxListedItemCount) }
 }
 
 // requireWaitForListBudget requires that list returns only after the exhausted budget is released.
@@ -28,7 +28,7 @@ func (f *fixture) requireWaitForListBudget(list func() error) {
 	release, result := f.exhaustListBudget(), make(chan error, 1)
 	go func() { result <- list() }()
 	// An empty request fails only while another one waits.
-	waitUntil(f.t, "the list waits for the budget", func() bool { return !f.server.listBudget.TryAcquire(0) })
+	waitUntil(f.t, "the list waits for the budget", func() bool { return !f.server.lists.listBudget.TryAcquire(0) })
 	release()
 	require.NoError(f.t, <-result)
 	f.exhaustListBudget()()

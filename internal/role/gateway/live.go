@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/livefeed"
 	"github.com/faircam/faircam/internal/media/mp4mux"
@@ -30,14 +33,32 @@ var liveRoute = route{
 	auditsView:  true, summary: "Stream live video as fragmented MP4, frame by frame",
 }
 
-func (s *server) addLiveRoutes() {
-	s.relays = live.NewRelays(s.env.Client, func(cameraID string) string {
-		camera, _ := s.control.GetCamera(cameraID)
-		owner, _ := s.control.GetNode(camera.Owner)
+// liveService serves live video over HTTP, WebSocket and RTSP.
+type liveService struct {
+	env          *node.Env
+	config       Config
+	control      *controlclient.Client
+	relays       *live.Relays
+	authorizer   *authorizer
+	auditor      *auditor
+	streams      *streamSender
+	requestSlots *slotLimit
+	// rtspAddress has an empty Host without --rtsp-listen.
+	rtspAddress url.URL
+}
+
+// newLiveRelays returns the relays that read each live stream from its camera's owner.
+func newLiveRelays(env *node.Env, control *controlclient.Client) *live.Relays {
+	return live.NewRelays(env.Client, func(cameraID string) string {
+		camera, _ := control.GetCamera(cameraID)
+		owner, _ := control.GetNode(camera.Owner)
 		return owner.Address
 	})
-	addStreamRoute(s, liveRoute, "video/mp4", s.writeLiveVideo)
-	addStreamRoute(s, route{
+}
+
+func (s *liveService) addRoutes(routes *router) {
+	addStreamRoute(routes, liveRoute, "video/mp4", s.writeLiveVideo)
+	addStreamRoute(routes, route{
 		id: "open_live_socket", method: http.MethodGet, path: "/live", role: auth.RoleViewer,
 		summary: "Receive up to 64 live streams over one WebSocket",
 	}, "application/octet-stream", s.serveLiveSocket)
@@ -47,7 +68,7 @@ func (s *server) addLiveRoutes() {
 type liveViewer struct {
 	isSub bool
 	*livefeed.Viewer
-	server      *server
+	service     *liveService
 	call        *request
 	closeViewer func()
 	checkedAt   time.Time
@@ -56,8 +77,8 @@ type liveViewer struct {
 }
 
 // openLiveViewer takes an authorized call for a camera. The caller calls closeViewer.
-func (s *server) openLiveViewer(call *request, streamName string, wakeup chan<- struct{}) (*liveViewer, error) {
-	viewer := &liveViewer{server: s, call: call}
+func (s *liveService) openLiveViewer(call *request, streamName string, wakeup chan<- struct{}) (*liveViewer, error) {
+	viewer := &liveViewer{service: s, call: call}
 	if err := viewer.checkAccess(); err != nil {
 		return nil, err
 	}
@@ -96,7 +117,7 @@ func (v *liveViewer) checkAccess() error {
 	if time.Since(v.checkedAt) < principalRefreshInterval {
 		return nil
 	}
-	camera, found := v.server.control.GetCamera(v.call.camera.ID)
+	camera, found := v.service.control.GetCamera(v.call.camera.ID)
 	if !found || camera.RemovedAt != 0 {
 		return newProblem(http.StatusNotFound, "camera %q has been removed, so it has no live video", v.call.camera.ID)
 	}
@@ -104,7 +125,7 @@ func (v *liveViewer) checkAccess() error {
 		return newProblem(http.StatusConflict, "camera %q no longer has a sub_url: open the view again for its main stream", camera.ID)
 	}
 	v.call.camera, v.checkedAt = camera, time.Now()
-	return v.server.refreshPrincipal(v.call)
+	return v.service.authorizer.refreshPrincipal(v.call)
 }
 
 // newStallProblem explains why a viewer has had no frame for livefeed.MaxSilence.
@@ -119,7 +140,7 @@ func newStallProblem(cameraID string, isSourceSilent bool) error {
 
 // sendFrames calls send with each frame until it fails or the call ends. Only the first frame has a timeout, so
 // a view outlasts a failover or a camera's outage.
-func (s *server) sendFrames(ctx context.Context, call *request, streamName string, send func(media.Frame) error) error {
+func (s *liveService) sendFrames(ctx context.Context, call *request, streamName string, send func(media.Frame) error) error {
 	wakeup, checks, firstFrameTimeout := make(chan struct{}, 1), time.Tick(principalRefreshInterval),
 		time.After(livefeed.MaxSilence)
 	viewer, err := s.openLiveViewer(call, streamName, wakeup)
@@ -140,7 +161,7 @@ func (s *server) sendFrames(ctx context.Context, call *request, streamName strin
 			return newStallProblem(call.camera.ID, viewer.IsSourceSilent())
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-s.stopping:
+		case <-s.streams.stopping:
 			return nil
 		}
 	}
@@ -153,9 +174,9 @@ type liveVideoInput struct {
 	Stream string `query:"stream" enum:"main,sub" default:"main" doc:"A camera without a substream sends its main stream."`
 }
 
-func (s *server) writeLiveVideo(call *request, input *liveVideoInput) error {
+func (s *liveService) writeLiveVideo(call *request, input *liveVideoInput) error {
 	call.writer.Header().Set("X-Accel-Buffering", "no")
-	return s.streamVideo(call, clock.Interval{}, func(output *bulkWriter) error {
+	return s.streams.streamVideo(call, clock.Interval{}, func(output *bulkWriter) error {
 		var first media.Frame
 		var filter mp4mux.StartFilter
 		var fragmentCount uint32
@@ -182,12 +203,12 @@ func (s *server) writeLiveVideo(call *request, input *liveVideoInput) error {
 }
 
 // authorizeLiveView checks and audits a view of one camera with the credentials of httpRequest.
-func (s *server) authorizeLiveView(httpRequest *http.Request, cameraID string) (*request, error) {
+func (s *liveService) authorizeLiveView(httpRequest *http.Request, cameraID string) (*request, error) {
 	call := &request{
 		Context: httpRequest.Context(), route: &liveRoute, httpRequest: httpRequest.Clone(httpRequest.Context()),
 	}
 	call.httpRequest.SetPathValue("id", cameraID)
-	err, status := s.authorizeCall(call), http.StatusOK
+	err, status := s.authorizer.authorizeCall(call), http.StatusOK
 	if err != nil {
 		status = convertError(err).Status
 	}

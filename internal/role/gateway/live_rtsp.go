@@ -19,20 +19,20 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/rtspserver"
 )
 
-// openRTSPListener serves --rtsp-listen, if it is set, with TLS wherever the API would have it on that address.
-func (s *server) openRTSPListener() error {
+// openRTSPListener opens --rtsp-listen, if it is set, with TLS wherever the API would have it on that address.
+func (s *liveService) openRTSPListener() (serve func(context.Context), err error) {
 	config := s.config
 	if config.RTSPListen == "" {
-		return nil
+		return func(context.Context) {}, nil
 	}
 	config.APIListen = config.RTSPListen
 	tlsConfig, err := buildTLSConfig(s.env, config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	listener, err := net.Listen("tcp", config.RTSPListen)
 	if err != nil {
-		return fmt.Errorf("--rtsp-listen is %q: use a free HOST:PORT of this machine: %w", config.RTSPListen, err)
+		return nil, fmt.Errorf("--rtsp-listen is %q: use a free HOST:PORT of this machine: %w", config.RTSPListen, err)
 	}
 	s.rtspAddress = url.URL{Scheme: "rtsp", Host: listener.Addr().String()}
 	if tlsConfig != nil {
@@ -40,24 +40,23 @@ func (s *server) openRTSPListener() error {
 		listener, s.rtspAddress.Scheme = tls.NewListener(listener, tlsConfig), "rtsps"
 	}
 	s.env.Logger.Info("serving live video", "url", s.rtspAddress.String())
-	s.backgroundTasks = append(s.backgroundTasks, func(ctx context.Context) { s.acceptRTSPConnections(ctx, listener) })
-	return nil
+	return func(ctx context.Context) { s.acceptRTSPConnections(ctx, listener) }, nil
 }
 
 // buildRTSPURL returns the URL of a camera's main stream on the host by which the caller reached the API, or "".
-func (s *server) buildRTSPURL(call *request, query string) string {
+func (s *liveService) buildRTSPURL(call *request, query string) string {
 	address := s.rtspAddress
 	if address.Host == "" {
 		return ""
 	}
-	if public, err := url.Parse(s.getPublicURL(call)); err == nil && net.ParseIP(address.Hostname()).IsUnspecified() {
+	if public, err := url.Parse(call.getPublicURL()); err == nil && net.ParseIP(address.Hostname()).IsUnspecified() {
 		address.Host = net.JoinHostPort(public.Hostname(), address.Port())
 	}
 	address.Path, address.RawQuery = "/cameras/"+call.camera.ID+"/main", query
 	return address.String()
 }
 
-func (s *server) acceptRTSPConnections(ctx context.Context, listener net.Listener) {
+func (s *liveService) acceptRTSPConnections(ctx context.Context, listener net.Listener) {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -71,7 +70,7 @@ func (s *server) acceptRTSPConnections(ctx context.Context, listener net.Listene
 	}
 }
 
-func (s *server) serveRTSPConnection(ctx context.Context, connection net.Conn) {
+func (s *liveService) serveRTSPConnection(ctx context.Context, connection net.Conn) {
 	defer connection.Close()
 	address, _, _ := net.SplitHostPort(connection.RemoteAddr().String())
 	client := clientKey{address: address}
@@ -79,7 +78,7 @@ func (s *server) serveRTSPConnection(ctx context.Context, connection net.Conn) {
 		return
 	}
 	defer s.requestSlots.releaseSlot(client)
-	flow := s.sendWindow.OpenFlow(connection)
+	flow := s.streams.sendWindow.OpenFlow(connection)
 	defer flow.Close()
 	rtspserver.Serve(ctx, connection, rtspserver.Handler{
 		OpenStream: func(describe *base.Request) (rtspserver.Stream, error) {
@@ -100,7 +99,7 @@ func (s *server) serveRTSPConnection(ctx context.Context, connection net.Conn) {
 }
 
 // openRTSPStream accepts a link's signature, or an API token as the password of any user name.
-func (s *server) openRTSPStream(ctx context.Context, connection net.Conn, describe *base.Request) (rtspserver.Stream,
+func (s *liveService) openRTSPStream(ctx context.Context, connection net.Conn, describe *base.Request) (rtspserver.Stream,
 	error) {
 	parts := strings.Split(strings.Trim(describe.URL.Path, "/"), "/")
 	if len(parts) != 3 || parts[0] != "cameras" || parts[2] != "main" && parts[2] != substreamName {
@@ -115,6 +114,6 @@ func (s *server) openRTSPStream(ctx context.Context, connection net.Conn, descri
 	}
 	call, err := s.authorizeLiveView(httpRequest, parts[1])
 	return func(ctx context.Context, send func(media.Frame) error) error {
-		return s.videoSlots.runInSlot(call, func() error { return s.sendFrames(ctx, call, parts[2], send) })
+		return s.streams.videoSlots.runInSlot(call, func() error { return s.sendFrames(ctx, call, parts[2], send) })
 	}, err
 }

@@ -73,7 +73,7 @@ func (s *socketStream) checkStall() error {
 
 // liveSocket sends its streams in turn, one frame each, on the handler's goroutine.
 type liveSocket struct {
-	server  *server
+	service *liveService
 	call    *request
 	conn    *websocket.Conn
 	flow    *window.Flow
@@ -86,10 +86,10 @@ type liveSocket struct {
 	lookupCount int
 }
 
-func (s *server) serveLiveSocket(call *request, _ *noInput) error {
-	return s.videoSlots.runInSlot(call, func() error {
+func (s *liveService) serveLiveSocket(call *request, _ *noInput) error {
+	return s.streams.videoSlots.runInSlot(call, func() error {
 		options := &websocket.AcceptOptions{}
-		if public, err := url.Parse(s.getPublicURL(call)); err == nil {
+		if public, err := url.Parse(call.getPublicURL()); err == nil {
 			options.OriginPatterns = []string{public.Host}
 		}
 		conn, err := websocket.Accept(call.writer, call.httpRequest, options)
@@ -98,7 +98,7 @@ func (s *server) serveLiveSocket(call *request, _ *noInput) error {
 		}
 		defer func() { _ = conn.CloseNow() }()
 		socket := liveSocket{
-			server: s, call: call, conn: conn, flow: s.openFlow(call), wakeup: make(chan struct{}, 1),
+			service: s, call: call, conn: conn, flow: s.streams.openFlow(call), wakeup: make(chan struct{}, 1),
 			streams: map[uint32]*socketStream{}, pending: map[uint32]*socketSubscription{},
 			authorizations: make(chan socketAuthorization, maxSocketStreamCount),
 		}
@@ -154,7 +154,7 @@ func (l *liveSocket) run() (err error) {
 			err = l.checkStreams(ctx)
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-l.server.stopping:
+		case <-l.service.streams.stopping:
 			return nil
 		}
 	}
@@ -174,7 +174,7 @@ func (l *liveSocket) applyCommand(ctx context.Context, command socketCommand) er
 		return l.sendError(ctx, subscription.ID, newProblem(http.StatusTooManyRequests,
 			"a socket carries at most %d streams: unsubscribe from one", maxSocketStreamCount))
 	}
-	if _, isKnown := l.server.control.GetCamera(subscription.Camera); isKnown {
+	if _, isKnown := l.service.control.GetCamera(subscription.Camera); isKnown {
 		return l.openStream(ctx, l.authorizeSubscription(subscription))
 	}
 	if l.lookupCount == maxSocketStreamCount {
@@ -188,14 +188,14 @@ func (l *liveSocket) applyCommand(ctx context.Context, command socketCommand) er
 }
 
 func (l *liveSocket) authorizeSubscription(subscription *socketSubscription) socketAuthorization {
-	call, err := l.server.authorizeLiveView(l.call.httpRequest, subscription.Camera)
+	call, err := l.service.authorizeLiveView(l.call.httpRequest, subscription.Camera)
 	return socketAuthorization{subscription, call, err}
 }
 
 func (l *liveSocket) openStream(ctx context.Context, result socketAuthorization) error {
 	stream, err := &socketStream{frameAt: time.Now()}, result.err
 	if err == nil {
-		stream.liveViewer, err = l.server.openLiveViewer(result.call, result.Stream, l.wakeup)
+		stream.liveViewer, err = l.service.openLiveViewer(result.call, result.Stream, l.wakeup)
 	}
 	if err != nil {
 		return l.sendError(ctx, result.ID, err)
@@ -218,7 +218,7 @@ func (l *liveSocket) checkStreams(ctx context.Context) error {
 			}
 		}
 	}
-	if err := l.server.refreshPrincipal(l.call); err != nil {
+	if err := l.service.authorizer.refreshPrincipal(l.call); err != nil {
 		return err
 	}
 	return l.sendNotice(ctx, socketNotice{})
@@ -278,7 +278,7 @@ func (l *liveSocket) sendNotice(ctx context.Context, notice socketNotice) error 
 }
 
 func (l *liveSocket) sendMessage(ctx context.Context, kind websocket.MessageType, message []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, l.server.config.APIWriteTimeout)
+	ctx, cancel := context.WithTimeout(ctx, l.service.config.APIWriteTimeout)
 	defer cancel()
 	writer, err := l.conn.Writer(ctx, kind)
 	if err != nil {

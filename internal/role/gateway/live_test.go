@@ -18,9 +18,9 @@ func TestViewOfARemovedSubstreamEnds(t *testing.T) {
 	openViewer := func(streamName string) *liveViewer {
 		httpRequest := httptest.NewRequest(http.MethodGet, "/", nil)
 		httpRequest.Header.Set("Authorization", "Bearer "+getAdminToken())
-		call, err := f.server.authorizeLiveView(httpRequest, "a")
+		call, err := f.server.live.authorizeLiveView(httpRequest, "a")
 		require.NoError(t, err)
-		viewer, err := f.server.openLiveViewer(call, streamName, nil)
+		viewer, err := f.server.live.openLiveViewer(call, streamName, nil)
 		require.NoError(t, err)
 		t.Cleanup(viewer.closeViewer)
 		return viewer

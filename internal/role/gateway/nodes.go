@@ -17,7 +17,7 @@ type decommissionInput struct {
 	IfAlive bool   `query:"if_alive" doc:"Answer 409 instead of declaring a node dead that is down."`
 }
 
-func (s *server) decommissionNode(call *request, input *decommissionInput) (*noContent, error) {
+func (s *clusterService) decommissionNode(call *request, input *decommissionInput) (*noContent, error) {
 	decommission := s.control.Decommission
 	if input.IfAlive {
 		decommission = func(ctx context.Context, name string) error {
@@ -33,8 +33,8 @@ func (s *server) decommissionNode(call *request, input *decommissionInput) (*noC
 	return nil, nil
 }
 
-func (s *server) addNodeRoutes() {
-	addRoute(s, route{
+func (s *clusterService) addNodeRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "decommission_node", method: http.MethodPost, path: "/nodes/{name}/decommission",
 		role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Drain a node for good and copy its data away; it is done when the node's state is removed",
@@ -49,7 +49,7 @@ func (s *server) addNodeRoutes() {
 		},
 		{"undrain", "Let a drained or decommissioning node take work again", s.control.Undrain},
 	} {
-		addRoute(s, route{
+		addRoute(routes, route{
 			id: action.name + "_node", method: http.MethodPost, path: "/nodes/{name}/" + action.name,
 			role: auth.RoleAdmin, needsAllSites: true, summary: action.summary,
 		}, func(call *request, input *nodeInput) (*noContent, error) {

@@ -74,7 +74,7 @@ func TestEventThatIsRefusedTwiceIsListedAndRetriedOnce(t *testing.T) {
 	refusals, err := f.client.ListOutputRefusals(t.Context(), "dispatch")
 	require.NoError(t, err)
 	require.Len(t, refusals, 1)
-	stored, err := f.server.listAllEvents(t.Context(),
+	stored, err := f.server.eventReader.listAllEvents(t.Context(),
 		eventlog.ListOptions{Type: cluster.EventRefusal, Interval: clock.Interval{End: clock.MaxTime}})
 	require.NoError(t, err)
 	stored[0].ID, stored[0].Time = "from another gateway", stored[0].Time+1

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -15,42 +14,36 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/output"
 )
 
-func (s *server) addOutputRoutes() {
-	routes := outputRoutes{output.NewService(output.Options{
-		Environment: s.env.GetEventEnvironment(), Feed: s.feed, Events: s.events, Publisher: s.publisher,
-		EncodeData: s.encodeEventData, GetSite: s.getEventSite,
-	}, s.control), s.checkGrantSites}
-	s.monitor.AddWarningSource(routes.service.ListWarnings)
-	s.backgroundTasks = append(s.backgroundTasks, routes.service.Run,
-		func(ctx context.Context) { s.resolveSilencedAlerts(ctx, routes.service) })
+// outputRoutes serves the declarations of outputs and their refused events.
+type outputRoutes struct {
+	service    *output.Service
+	checkSites func(sites []string) error
+}
+
+func (r outputRoutes) addRoutes(routes *router) {
 	declare := func(id, method, path, summary string) route {
 		return route{
 			id: id, method: method, path: path, summary: summary, role: auth.RoleAdmin, needsAllSites: true, readsView: true,
 		}
 	}
-	addRoute(s, declare("list_outputs", http.MethodGet, "/outputs",
-		"List webhooks and MQTT brokers with the state of their deliveries"), routes.listOutputs)
-	addRoute(s, declare("put_output", http.MethodPut, "/outputs/{name}",
-		"Create an output, or replace its fields and keep its undelivered events"), routes.putOutput)
-	addRoute(s, declare("delete_output", http.MethodDelete, "/outputs/{name}",
-		"Delete an output with its undelivered events"), routes.deleteOutput)
-	addRoute(s, declare("test_output", http.MethodPost, "/outputs/{name}/test",
-		"Send one test message; 502 says why the receiver did not accept it"), routes.testOutput)
-	addRoute(s, declare("list_output_refusals", http.MethodGet, "/outputs/{name}/refusals",
-		"List the events that the receiver refused, oldest first"), routes.listRefusals)
-	addRoute(s, declare("retry_output_refusals", http.MethodPost, "/outputs/{name}/refusals/retry",
+	addRoute(routes, declare("list_outputs", http.MethodGet, "/outputs",
+		"List webhooks and MQTT brokers with the state of their deliveries"), r.listOutputs)
+	addRoute(routes, declare("put_output", http.MethodPut, "/outputs/{name}",
+		"Create an output, or replace its fields and keep its undelivered events"), r.putOutput)
+	addRoute(routes, declare("delete_output", http.MethodDelete, "/outputs/{name}",
+		"Delete an output with its undelivered events"), r.deleteOutput)
+	addRoute(routes, declare("test_output", http.MethodPost, "/outputs/{name}/test",
+		"Send one test message; 502 says why the receiver did not accept it"), r.testOutput)
+	addRoute(routes, declare("list_output_refusals", http.MethodGet, "/outputs/{name}/refusals",
+		"List the events that the receiver refused, oldest first"), r.listRefusals)
+	addRoute(routes, declare("retry_output_refusals", http.MethodPost, "/outputs/{name}/refusals/retry",
 		"Send the refused events again"), func(call *request, input *OutputPath) (*noContent, error) {
-		return nil, routes.service.RetryRefusals(call, input.Name)
+		return nil, r.service.RetryRefusals(call, input.Name)
 	})
-	addRoute(s, declare("dismiss_output_refusals", http.MethodDelete, "/outputs/{name}/refusals",
+	addRoute(routes, declare("dismiss_output_refusals", http.MethodDelete, "/outputs/{name}/refusals",
 		"Give up the refused events"), func(call *request, input *OutputPath) (*noContent, error) {
-		return nil, routes.service.DismissRefusals(call, input.Name)
+		return nil, r.service.DismissRefusals(call, input.Name)
 	})
-}
-
-type outputRoutes struct {
-	service    *output.Service
-	checkSites func(sites []string) error
 }
 
 // OutputPath names one output.

@@ -12,7 +12,10 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/eventlog"
+	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/role/gateway/monitor"
 )
 
 const (
@@ -27,7 +30,12 @@ const (
 // capture node has announced. It derives those from the stored events and the log, so any gateway ends an announcement
 // of any other. All gateways give an event the same ID.
 type ownerlessGapAnnouncer struct {
-	server *server
+	control     *controlclient.Client
+	publisher   *eventpublisher.Publisher
+	reader      limitedReader
+	cameras     *monitor.Cameras
+	eventReader *eventReader
+	recordings  *recordingIndex
 
 	mutex sync.Mutex
 	// unrecorded cameras are checked once they are recorded again, and unchecked ones in the next pass.
@@ -36,23 +44,12 @@ type ownerlessGapAnnouncer struct {
 	announcedStarts map[string][]clock.Time
 }
 
-func newOwnerlessGapAnnouncer(s *server) *ownerlessGapAnnouncer {
+func newOwnerlessGapAnnouncer(recordings *recordingIndex, publisher *eventpublisher.Publisher) *ownerlessGapAnnouncer {
 	return &ownerlessGapAnnouncer{
-		server: s, unrecorded: map[string]bool{}, unchecked: map[string]bool{}, announcedStarts: map[string][]clock.Time{},
+		control: recordings.control, publisher: publisher, reader: recordings.reader, cameras: recordings.cameras,
+		eventReader: recordings.eventReader, recordings: recordings,
+		unrecorded: map[string]bool{}, unchecked: map[string]bool{}, announcedStarts: map[string][]clock.Time{},
 	}
-}
-
-// announceUnrecorded publishes the events of the cameras that are not recorded, until ctx ends.
-func (s *server) announceUnrecorded(ctx context.Context) {
-	gaps := newOwnerlessGapAnnouncer(s)
-	var checks sync.WaitGroup
-	defer checks.Wait()
-	checks.Go(func() { gaps.runChecks(ctx) })
-	isCutOff := func() bool { return !s.control.IsConnected() && !s.viewCheck.ConfirmWithPeers() }
-	s.cameras.AnnounceUnrecorded(ctx, isCutOff, func(change api.Health) {
-		s.broadcastHealth(change)
-		gaps.handleChange(change)
-	})
 }
 
 // handleChange takes the cameras that have stopped or resumed being recorded.
@@ -66,10 +63,10 @@ func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
 			continue
 		}
 		a.unrecorded[id] = true
-		camera, _ := a.server.control.GetCamera(id)
-		if owner, _ := a.server.control.GetNode(camera.Owner); owner.DownSince != 0 {
+		camera, _ := a.control.GetCamera(id)
+		if owner, _ := a.control.GetNode(camera.Owner); owner.DownSince != 0 {
 			a.announcedStarts[id] = append(a.announcedStarts[id], owner.DownSince)
-			a.server.publisher.Publish(newOwnerlessGapEvent(id, owner.DownSince, 0))
+			a.publisher.Publish(newOwnerlessGapEvent(id, owner.DownSince, 0))
 		}
 	}
 }
@@ -89,7 +86,7 @@ func (a *ownerlessGapAnnouncer) checkCameras(ctx context.Context, isSweep bool) 
 	var ids []string
 	a.mutex.Lock()
 	if isSweep {
-		for _, camera := range a.server.cameras.List() {
+		for _, camera := range a.cameras.List() {
 			a.unchecked[camera.ID] = true
 		}
 	}
@@ -120,13 +117,13 @@ func (a *ownerlessGapAnnouncer) checkCameras(ctx context.Context, isSweep bool) 
 // endAnnouncements ends those at starts and the stored ones that have no end, and returns the starts that remain open.
 func (a *ownerlessGapAnnouncer) endAnnouncements(ctx context.Context, id string,
 	starts []clock.Time) (openStarts []clock.Time, _ error) {
-	camera, found := a.server.control.GetCamera(id)
+	camera, found := a.control.GetCamera(id)
 	if !found {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
 	defer cancel()
-	page, err := a.server.listEvents(ctx, eventlog.ListOptions{
+	page, err := a.eventReader.listEvents(ctx, eventlog.ListOptions{
 		Type: cluster.EventGap, Cameras: []string{id}, Interval: clock.Interval{End: clock.MaxTime}, Descending: true,
 		Limit: checkedGapEventCount,
 	})
@@ -149,7 +146,7 @@ func (a *ownerlessGapAnnouncer) endAnnouncements(ctx context.Context, id string,
 		if end, isOpen := a.findGapEnd(ctx, &camera, start); isOpen {
 			openStarts = append(openStarts, start)
 		} else if end != 0 {
-			a.server.publisher.Publish(newOwnerlessGapEvent(id, start, end))
+			a.publisher.Publish(newOwnerlessGapEvent(id, start, end))
 		}
 	}
 	return openStarts, nil
@@ -159,7 +156,7 @@ func (a *ownerlessGapAnnouncer) endAnnouncements(ctx context.Context, id string,
 // log cannot show it, because that video is gone or the camera was removed.
 func (a *ownerlessGapAnnouncer) findGapEnd(ctx context.Context, camera *cluster.Camera,
 	start clock.Time) (end clock.Time, isOpen bool) {
-	coverage, err := a.server.reader.ListFirstRuns(ctx, camera.ID, clock.Interval{Start: start, End: clock.MaxTime}, 1)
+	coverage, err := a.reader.ListFirstRuns(ctx, camera.ID, clock.Interval{Start: start, End: clock.MaxTime}, 1)
 	switch {
 	case err != nil:
 		return 0, true
@@ -172,7 +169,7 @@ func (a *ownerlessGapAnnouncer) findGapEnd(ctx context.Context, camera *cluster.
 	if epoch, found := camera.GetEpoch(next.Epoch); next.Start <= start || found && epoch.OpenedAt < start {
 		return start, false
 	}
-	return next.Start, len(a.server.listPendingHoles(ctx, camera.ID, clock.Interval{Start: start, End: next.Start}, coverage)) > 0
+	return next.Start, len(a.recordings.listPendingHoles(ctx, camera.ID, clock.Interval{Start: start, End: next.Start}, coverage)) > 0
 }
 
 func newOwnerlessGapEvent(camera string, start, end clock.Time) cluster.Event {

@@ -16,7 +16,7 @@ import (
 // waitForGapEvents returns the stored gap events of a camera, once there are count of them.
 func (g *testGateway) waitForGapEvents(cameraID string, count int) (events []cluster.Event) {
 	waitUntil(g.t, "the gap events are stored", func() bool {
-		events, _ = g.server.listAllEvents(g.t.Context(), eventlog.ListOptions{
+		events, _ = g.server.eventReader.listAllEvents(g.t.Context(), eventlog.ListOptions{
 			Type: cluster.EventGap, Cameras: []string{cameraID}, Interval: clock.Interval{End: clock.MaxTime},
 		})
 		return len(events) >= count
@@ -29,7 +29,7 @@ func TestGapOfACameraWhoseOwnerIsDownIsAnnounced(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.putCamera("a", "")
-	announcer := newOwnerlessGapAnnouncer(f.server)
+	announcer := newOwnerlessGapAnnouncer(f.server.recordings, f.server.publisher)
 	announcer.handleChange(api.Health{Cameras: []string{"a"}})
 	require.Empty(t, announcer.announcedStarts, "a running owner announces its own gaps")
 	f.captureView.Close()
@@ -56,7 +56,7 @@ func TestAnnouncedGapIsWithdrawnWhenTheCameraIsHealthyAgain(t *testing.T) {
 		owner, _ = f.server.control.GetNode("capture-0")
 		return owner.DownSince != 0
 	})
-	announcer := newOwnerlessGapAnnouncer(f.server)
+	announcer := newOwnerlessGapAnnouncer(f.server.recordings, f.server.publisher)
 	announcer.handleChange(api.Health{Cameras: []string{"a"}})
 	require.Equal(t, []clock.Time{owner.DownSince}, announcer.announcedStarts["a"])
 	announcer.handleChange(api.Health{Cameras: []string{"a"}, Healthy: true})

@@ -19,13 +19,13 @@ const probeTimeout = 30 * time.Second
 
 type probeReply = jsonReply[api.Page[api.ProbeResult]]
 
-func (s *server) addProbeRoutes() {
-	addRoute(s, route{
+func (s *cameraService) addProbeRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "probe_camera", method: http.MethodPost, path: "/cameras/{id}/probe", role: auth.RoleOperator,
 		timeout: probeTimeout,
 		summary: "Connect to a camera's streams from a capture node, and say why they do not work",
 	}, func(call *request, _ *CameraPath) (*probeReply, error) { return s.probeStreams(call, call.camera.Spec) })
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "probe_spec", method: http.MethodPost, path: "/probe", role: auth.RoleAdmin, timeout: probeTimeout,
 		summary: "Probe the streams of a declaration that is not saved",
 	}, s.probeSpec)
@@ -36,10 +36,10 @@ type probeSpecInput struct {
 	Body   api.CameraSpec
 }
 
-func (s *server) probeSpec(call *request, input *probeSpecInput) (*probeReply, error) {
+func (s *cameraService) probeSpec(call *request, input *probeSpecInput) (*probeReply, error) {
 	if input.Camera != "" {
 		var err error
-		if call.camera, err = s.findCamera(call, input.Camera); err != nil {
+		if call.camera, err = s.authorizer.findCamera(call, input.Camera); err != nil {
 			return nil, err
 		}
 	}
@@ -50,7 +50,7 @@ func (s *server) probeSpec(call *request, input *probeSpecInput) (*probeReply, e
 	return s.probeStreams(call, spec)
 }
 
-func (s *server) probeStreams(call *request, spec cluster.CameraSpec) (*probeReply, error) {
+func (s *cameraService) probeStreams(call *request, spec cluster.CameraSpec) (*probeReply, error) {
 	call.auditDetail = cameraspec.RedactURL(spec.MainURL)
 	nodes := slices.DeleteFunc(s.control.ListNodes(cluster.RoleCapture), func(node cluster.Node) bool {
 		return node.DownSince != 0

@@ -14,7 +14,7 @@ func TestLimitOfAProvisionalSealIsNotShownAsAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	for _, isProvisional := range []bool{false, true} {
 		status := cluster.CameraStatus{AcknowledgedUntil: clock.New().Now(), IsProvisional: isProvisional}
-		camera := f.server.convertCamera(monitor.Camera{Camera: &cluster.Camera{}, Status: &status})
+		camera := f.server.cameraAdmin.convertCamera(monitor.Camera{Camera: &cluster.Camera{}, Status: &status})
 		require.Equal(t, isProvisional, camera.AcknowledgedUntil == nil)
 	}
 }

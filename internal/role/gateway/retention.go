@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -13,32 +12,32 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-func (s *server) addRetentionRoutes() {
-	addRoute(s, route{
+func (s *clusterService) addRetentionRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "get_retention", method: http.MethodGet, path: "/retention", role: auth.RoleViewer,
 		readsView: true,
 		summary:   "Get the retention, the expiry time and what waits for a confirmation",
 	}, func(call *request, _ *noInput) (*jsonReply[api.Retention], error) { return s.replyWithRetention(call) })
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "set_retention", method: http.MethodPut, path: "/retention", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Change the retention; one that can delete stored video sooner gets 409 unless it is confirmed",
 	}, s.setRetention)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "confirm_clock", method: http.MethodPost, path: "/clock/confirm", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Take a pending clock step, and let it and any downtime count toward the age of video",
 	}, s.confirmClock)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "list_losses", method: http.MethodGet, path: "/losses", role: auth.RoleViewer,
 		readsView: true,
 		summary:   "List video that was lost while held or unexpired, ordered by camera and start",
 	}, s.listLosses)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "acknowledge_losses", method: http.MethodPost, path: "/losses/acknowledge", role: auth.RoleAdmin,
 		needsAllSites: true, summary: "End the problem video_lost; the losses stay listed",
 	}, s.acknowledgeLosses)
 }
 
-func (s *server) fetchRetention(ctx context.Context) (api.Retention, error) {
+func (s *clusterService) fetchRetention(ctx context.Context) (api.Retention, error) {
 	status, err := s.control.GetStatus(ctx)
 	result := api.Retention{
 		RetentionSeconds: status.Settings.Retention.Seconds(), Frozen: status.Retention.IsFrozen,
@@ -54,7 +53,7 @@ func (s *server) fetchRetention(ctx context.Context) (api.Retention, error) {
 	return result, err
 }
 
-func (s *server) replyWithRetention(call *request) (*jsonReply[api.Retention], error) {
+func (s *clusterService) replyWithRetention(call *request) (*jsonReply[api.Retention], error) {
 	retention, err := s.fetchRetention(call)
 	if err != nil {
 		return nil, err
@@ -62,7 +61,7 @@ func (s *server) replyWithRetention(call *request) (*jsonReply[api.Retention], e
 	return replyWith(retention)
 }
 
-func (s *server) setRetention(call *request, input *struct{ Body api.RetentionRequest }) (*jsonReply[api.Retention],
+func (s *clusterService) setRetention(call *request, input *struct{ Body api.RetentionRequest }) (*jsonReply[api.Retention],
 	error) {
 	var retention cluster.Retention
 	if retention.UnmarshalText([]byte(input.Body.Retention)) != nil {
@@ -78,7 +77,7 @@ func (s *server) setRetention(call *request, input *struct{ Body api.RetentionRe
 	return s.replyWithRetention(call)
 }
 
-func (s *server) confirmClock(call *request, input *struct{ Body api.ClockConfirmation }) (*jsonReply[api.Retention],
+func (s *clusterService) confirmClock(call *request, input *struct{ Body api.ClockConfirmation }) (*jsonReply[api.Retention],
 	error) {
 	before, err := s.fetchRetention(call)
 	if err != nil {
@@ -99,13 +98,13 @@ type listLossesInput struct {
 	PageQuery
 }
 
-func (s *server) listLosses(call *request, input *listLossesInput) (*jsonReply[api.Page[api.Loss]], error) {
-	cameraIDs, err := s.findFilterCameras(call)
+func (s *clusterService) listLosses(call *request, input *listLossesInput) (*jsonReply[api.Page[api.Loss]], error) {
+	cameraIDs, err := s.authorizer.findFilterCameras(call)
 	if err != nil {
 		return nil, err
 	}
 	losses := []api.Loss{}
-	for _, camera := range s.selectCameras(call, func(camera *cluster.Camera) bool {
+	for _, camera := range s.directory.selectCameras(call, func(camera *cluster.Camera) bool {
 		return len(camera.Losses) > 0 && (len(cameraIDs) == 0 || slices.Contains(cameraIDs, camera.ID))
 	}) {
 		for _, loss := range camera.Losses {
@@ -124,7 +123,7 @@ func (s *server) listLosses(call *request, input *listLossesInput) (*jsonReply[a
 	return replyWith(page)
 }
 
-func (s *server) acknowledgeLosses(call *request, input *struct{ Body api.LossAcknowledgement }) (*noContent, error) {
+func (s *clusterService) acknowledgeLosses(call *request, input *struct{ Body api.LossAcknowledgement }) (*noContent, error) {
 	detectedUntil := s.env.Clock.Now()
 	if input.Body.DetectedUntil != nil {
 		detectedUntil = convertTime(*input.Body.DetectedUntil)
@@ -135,37 +134,4 @@ func (s *server) acknowledgeLosses(call *request, input *struct{ Body api.LossAc
 	}
 	s.monitor.Refresh(call)
 	return nil, nil
-}
-
-// auditRetentionFlags writes each change of a control node's --retention to the audit log, until ctx ends. Every
-// gateway writes the same event, so the log has it once.
-func (s *server) auditRetentionFlags(ctx context.Context) {
-	subscription := s.control.Subscribe()
-	defer subscription.Close()
-	var published cluster.RetentionFlagChange
-	for {
-		select {
-		case <-subscription.Ready():
-			subscription.TakeChanges()
-		case <-ctx.Done():
-			return
-		}
-		if change := s.control.GetSettings().FlagChange; change != published && change.Time != 0 {
-			published = change
-			s.publisher.Publish(buildFlagAuditEvent(change))
-		}
-	}
-}
-
-func buildFlagAuditEvent(change cluster.RetentionFlagChange) cluster.Event {
-	entry := api.AuditEntry{
-		ID: fmt.Sprint("retention-flag-", int64(change.Time)), Time: change.Time.Std(), User: "node " + change.Node,
-		Action: "set_retention", Status: http.StatusOK,
-		Detail: fmt.Sprintf("restarted with --retention %s", cluster.Retention(change.Retention)),
-	}
-	if !change.IsApplied {
-		entry.Status, entry.Detail = http.StatusConflict, entry.Detail+", which needs a confirmation"
-	}
-	data, _ := json.Marshal(entry) // The entry holds only strings, integers and a cluster time.
-	return cluster.Event{Type: cluster.EventAudit, ID: entry.ID, Time: change.Time, Data: data}
 }

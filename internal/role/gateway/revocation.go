@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
@@ -12,26 +13,26 @@ type revokeNodeInput struct {
 	Unregistered bool   `query:"unregistered" doc:"Accept the name of a node that has never registered."`
 }
 
-func (s *server) addRevocationRoutes() {
-	addRoute(s, route{
+func (s *clusterService) addRevocationRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "revoke_node", method: http.MethodPost, path: "/nodes/{name}/revoke", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Invalidate every certificate issued so far for a node, and every join token",
 	}, s.revokeNode)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "revoke_join_tokens", method: http.MethodDelete, path: "/join-tokens", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Invalidate every join token issued so far",
 	}, func(call *request, _ *noInput) (*noContent, error) {
-		return nil, s.confirmRevocation(call, s.control.RevokeJoinTokens(call))
+		return nil, confirmRevocation(call, s.control, s.control.RevokeJoinTokens(call))
 	})
 }
 
 // confirmRevocation takes the result of a change that may have ended some access. If that is nil, it waits until the
 // change would survive the loss of all control nodes.
-func (s *server) confirmRevocation(call *request, changeError error) error {
+func confirmRevocation(call *request, control *controlclient.Client, changeError error) error {
 	if changeError != nil {
 		return changeError
 	}
-	if err := s.control.WaitForAccessCopies(call); err != nil {
+	if err := control.WaitForAccessCopies(call); err != nil {
 		problem := convertError(err)
 		problem.Resource = "record_nodes" // The console shows the detail only of a 503 that has a Resource.
 		return problem
@@ -39,7 +40,7 @@ func (s *server) confirmRevocation(call *request, changeError error) error {
 	return nil
 }
 
-func (s *server) revokeNode(call *request, input *revokeNodeInput) (*noContent, error) {
+func (s *clusterService) revokeNode(call *request, input *revokeNodeInput) (*noContent, error) {
 	if err := s.control.SyncView(call); err != nil {
 		return nil, err
 	}
@@ -56,5 +57,5 @@ func (s *server) revokeNode(call *request, input *revokeNodeInput) (*noContent, 
 		return nil, newProblem(http.StatusConflict, "control node %q is %s: run `faircam decommission %[1]s` first",
 			node.Name, node.State)
 	}
-	return nil, s.confirmRevocation(call, s.control.RevokeNode(call, input.Name))
+	return nil, confirmRevocation(call, s.control, s.control.RevokeNode(call, input.Name))
 }

@@ -45,7 +45,7 @@ type route struct {
 	// servesRecordings also admits the callers who have a former site of the camera. The handler returns only what was
 	// recorded in their sites: see request.limitToSites.
 	servesRecordings bool
-	// readsView means that the reply is from the view of the control state: see server.checkView.
+	// readsView means that the reply is from the view of the control state: see viewGuard.checkView.
 	readsView bool
 	// acceptsLink lets a signed link authenticate. The handler calls request.checkLinkScope.
 	acceptsLink bool
@@ -65,6 +65,8 @@ type request struct {
 	httpRequest *http.Request
 	writer      *responseWriter
 	principal   auth.Principal
+	// publicURL is Config.PublicURL.
+	publicURL string
 	// camera is the camera that the path names. Its ID is empty when there is none.
 	camera cluster.Camera
 	// recordedSite is the site of the recording or alert that the call reads, if it reads one.
@@ -85,9 +87,9 @@ type request struct {
 	isAudited, hasAuditedParts bool
 	// hasCredential is true if the caller sent a token, link or cookie, valid or not.
 	hasCredential bool
-	// listedItemCount is the call's share of server.listBudget.
+	// listedItemCount is the call's share of listLimiter.listBudget.
 	listedItemCount int64
-	// listSlotCount is its share of server.listSlots.
+	// listSlotCount is its share of listLimiter.listSlots.
 	listSlotCount int
 }
 
@@ -106,8 +108,8 @@ func replyWith[T any](body T) (*jsonReply[T], error) { return &jsonReply[T]{Body
 
 // addRoute registers a JSON operation. Input declares the parameters and the Body with huma's tags.
 // The handler may return any error that convertError knows.
-func addRoute[Input, Output any](s *server, declaration route, handle func(*request, *Input) (*Output, error)) {
-	huma.Register(s.api, s.buildOperation(&declaration), func(ctx context.Context, input *Input) (*Output, error) {
+func addRoute[Input, Output any](r *router, declaration route, handle func(*request, *Input) (*Output, error)) {
+	huma.Register(r.api, r.buildOperation(&declaration), func(ctx context.Context, input *Input) (*Output, error) {
 		call := ctx.Value(requestKey{}).(*request)
 		timeoutContext, cancel := context.WithTimeout(call.Context, cmp.Or(declaration.timeout, defaultRouteTimeout))
 		defer cancel()
@@ -118,10 +120,10 @@ func addRoute[Input, Output any](s *server, declaration route, handle func(*requ
 			if output == nil {
 				status = http.StatusNoContent
 			}
-			err = s.auditor.recordChange(call, status)
+			err = r.auditor.recordChange(call, status)
 		}
 		if err != nil {
-			return nil, s.reportError(call, err)
+			return nil, r.reportError(call, err)
 		}
 		return output, nil
 	})
@@ -130,12 +132,12 @@ func addRoute[Input, Output any](s *server, declaration route, handle func(*requ
 // addStreamRoute registers an operation that writes its body to request.writer. An error before the
 // first byte becomes a problem. A later one aborts the connection, so that a truncated body never
 // looks complete.
-func addStreamRoute[Input any](s *server, declaration route, contentType string, handle func(*request, *Input) error) {
-	operation := s.buildOperation(&declaration)
+func addStreamRoute[Input any](r *router, declaration route, contentType string, handle func(*request, *Input) error) {
+	operation := r.buildOperation(&declaration)
 	operation.Responses = map[string]*huma.Response{
 		"200": {Description: "OK", Content: map[string]*huma.MediaType{contentType: {}}},
 	}
-	huma.Register(s.api, operation, func(ctx context.Context, input *Input) (*huma.StreamResponse, error) {
+	huma.Register(r.api, operation, func(ctx context.Context, input *Input) (*huma.StreamResponse, error) {
 		call := ctx.Value(requestKey{}).(*request)
 		return &huma.StreamResponse{Body: func(huma.Context) {
 			call.writer.Header().Set("Content-Type", contentType)
@@ -143,7 +145,7 @@ func addStreamRoute[Input any](s *server, declaration route, contentType string,
 			if err == nil {
 				return
 			}
-			problem := s.reportError(call, err)
+			problem := r.reportError(call, err)
 			if call.writer.status != 0 {
 				_ = call.writer.FlushError()
 				panic(http.ErrAbortHandler)
@@ -153,7 +155,7 @@ func addStreamRoute[Input any](s *server, declaration route, contentType string,
 	})
 }
 
-func (s *server) buildOperation(declaration *route) huma.Operation {
+func (r *router) buildOperation(declaration *route) huma.Operation {
 	if declaration.public == (declaration.role != "") {
 		panic("gateway: route " + declaration.id + " must set exactly one of role and public")
 	}
@@ -163,7 +165,7 @@ func (s *server) buildOperation(declaration *route) huma.Operation {
 		DefaultStatus: declaration.status, MaxBodyBytes: declaration.maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
 		SkipValidateBody: declaration.validatesBody,
 		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
-			s.serveRoute(declaration, ctx, next)
+			r.serveRoute(declaration, ctx, next)
 		}},
 	}
 	if !declaration.public {
@@ -173,10 +175,11 @@ func (s *server) buildOperation(declaration *route) huma.Operation {
 }
 
 // serveRoute authorizes a call before its parameters or its body are read.
-func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma.Context)) {
+func (r *router) serveRoute(declaration *route, ctx huma.Context, next func(huma.Context)) {
 	httpRequest, writer := humago.Unwrap(ctx)
 	call := &request{
 		Context: httpRequest.Context(), route: declaration, httpRequest: httpRequest, writer: writer.(*responseWriter),
+		publicURL: r.config.PublicURL,
 	}
 	if id := httpRequest.Header.Get(api.CallIDHeader); id != "" { // The credentials keep other callers' responses private.
 		call.Context = controlclient.WithCallID(call.Context, fmt.Sprintf("%q %q %q", id,
@@ -184,8 +187,8 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 	}
 	startTime := time.Now()
 	call.writer.beforeHeader = func(status int) {
-		s.auditor.recordCall(call, status)
-		s.responseSeconds.WithLabelValues(declaration.id, strconv.Itoa(status)).Observe(time.Since(startTime).Seconds())
+		r.auditor.recordCall(call, status)
+		r.responseSeconds.WithLabelValues(declaration.id, strconv.Itoa(status)).Observe(time.Since(startTime).Seconds())
 	}
 	if declaration.acceptsLink && httpRequest.URL.Query().Has(signatureParameter) {
 		// A browser sends no cookie or token to a wildcard origin, so the page reads only what the link grants.
@@ -193,20 +196,20 @@ func (s *server) serveRoute(declaration *route, ctx huma.Context, next func(huma
 		writer.Header().Set("Access-Control-Expose-Headers", "*")
 	}
 	if !declaration.public {
-		if err := s.authorizeCall(call); err != nil {
+		if err := r.authorizer.authorizeCall(call); err != nil {
 			writeProblem(call.writer, convertError(err))
 			return
 		}
 	}
-	defer s.releaseLists(call)
-	s.bodySlots.runInSlot(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })
+	defer r.lists.releaseLists(call)
+	r.bodySlots.runInSlot(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })
 }
 
-func (s *server) reportError(call *request, err error) *api.Problem {
+func (r *router) reportError(call *request, err error) *api.Problem {
 	problem := convertError(err)
 	if problem.Status >= http.StatusInternalServerError && call.httpRequest.Context().Err() == nil && !call.writer.failed {
-		s.errorLogThrottle.Do(func() {
-			s.env.Logger.Warn("API request failed", "operation", call.route.id, "camera", call.camera.ID, "error", err)
+		r.errorLogThrottle.Do(func() {
+			r.env.Logger.Warn("API request failed", "operation", call.route.id, "camera", call.camera.ID, "error", err)
 		})
 	}
 	return problem

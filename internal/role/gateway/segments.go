@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 
 	"github.com/faircam/faircam/internal/api"
@@ -11,18 +10,12 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-func (s *server) addSegmentRoutes() {
-	addRoute(s, route{
+func (s *timelineService) addSegmentRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_segments", method: http.MethodGet, path: "/cameras/{id}/segments", role: auth.RoleViewer,
 		servesRecordings: true,
 		summary:          "List the acknowledged segments that overlap an interval, in order",
 	}, s.listSegments)
-	addStreamRoute(s, route{
-		id: "read_segment", method: http.MethodGet, path: "/cameras/{id}/segments/{segment_id}", role: auth.RoleViewer,
-		auditsView:       true,
-		servesRecordings: true,
-		summary:          "Read a segment's bytes, in which the camera's NAL units are unchanged",
-	}, "application/octet-stream", s.readSegment)
 }
 
 type cameraListInput struct {
@@ -44,7 +37,7 @@ func (input *cameraListInput) parseRemainingInterval(call *request) (clock.Inter
 	return interval, err
 }
 
-func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply[api.Page[api.Segment]], error) {
+func (s *timelineService) listSegments(call *request, input *cameraListInput) (*jsonReply[api.Page[api.Segment]], error) {
 	interval, err := input.parseRemainingInterval(call)
 	if err != nil {
 		return nil, err
@@ -52,16 +45,16 @@ func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply
 	segments, next, err := s.library.ListSegments(call, call.camera.ID, interval, min(input.Limit, unreservedItemCount))
 	if next != 0 && input.Limit > unreservedItemCount {
 		// The short page is read again, so that a request holds no segments while it waits.
-		if err := s.reserveListItems(call, input.Limit); err != nil {
+		if err := s.lists.reserveListItems(call, input.Limit); err != nil {
 			return nil, err
 		}
 		segments, next, err = s.library.ListSegments(call, call.camera.ID, interval, input.Limit)
-		s.releaseListItems(call, input.Limit-len(segments))
+		s.lists.releaseListItems(call, input.Limit-len(segments))
 	} else if err == nil {
-		err = s.reserveShortList(call, len(segments))
+		err = s.lists.reserveShortList(call, len(segments))
 	}
 	if err == nil {
-		err = s.checkNoneIsOnFailedDisks(&call.camera, segments)
+		err = s.recordings.checkNoneIsOnFailedDisks(&call.camera, segments)
 	}
 	if err != nil {
 		return nil, err
@@ -72,36 +65,6 @@ func (s *server) listSegments(call *request, input *cameraListInput) (*jsonReply
 	}
 	return replyWithPage(page, func(info videolog.SegmentInfo) api.Segment {
 		return convertSegment(info.Header, info.Machines)
-	})
-}
-
-type readSegmentInput struct {
-	CameraPath
-	SegmentID string `path:"segment_id"`
-}
-
-// readSegment bypasses the playback cache: its callers read each segment once, and would evict
-// what players share.
-func (s *server) readSegment(call *request, input *readSegmentInput) error {
-	epoch, sequence, err := segment.ParseID(input.SegmentID)
-	if err != nil {
-		return newProblem(http.StatusNotFound, "%.300s", err.Error())
-	}
-	return s.videoSlots.runInSlot(call, func() error {
-		ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
-		defer cancel()
-		stored, err := s.reader.ReadSegment(ctx, call.camera.ID, epoch, sequence)
-		if err != nil {
-			return err
-		}
-		defer stored.Body.Release()
-		if err := call.checkRecordedInSites(clock.Interval{Start: stored.Start, End: stored.End}); err != nil {
-			return err
-		}
-		if call.auditDetail = describeNearbyVideo(stored.Start); s.auditor.allowItemEntry(call) {
-			call.auditDetail = describeInterval(stored.Interval())
-		}
-		return s.writeBulk(call, stored.Body.Bytes)
 	})
 }
 

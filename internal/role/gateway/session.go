@@ -7,23 +7,44 @@ import (
 	"net/url"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-func (s *server) addSessionRoutes() {
-	addRoute(s, route{
+// accountService serves sessions, users, tokens and saved layouts.
+type accountService struct {
+	env        *node.Env
+	control    *controlclient.Client
+	auth       *auth.Service
+	cookieName string
+	authorizer *authorizer
+	view       *viewGuard
+	directory  *cameraDirectory
+	lists      *listLimiter
+}
+
+func (s *accountService) addRoutes(routes *router) {
+	s.addSessionRoutes(routes)
+	s.addLayoutRoutes(routes)
+	s.addUserRoutes(routes)
+	s.addTokenRoutes(routes)
+}
+
+func (s *accountService) addSessionRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "sign_in", method: http.MethodPost, path: "/session", public: true, maxBodyBytes: 16 << 10,
 		summary: "Sign in with a password or a token, and set the session cookie",
 	}, s.signIn)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "get_session", method: http.MethodGet, path: "/session", role: auth.RoleViewer,
 		summary: "Describe the caller, and renew the session cookie if there is one",
 	}, s.getSession)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "sign_out", method: http.MethodDelete, path: "/session", role: auth.RoleViewer,
 		summary: "End the caller's session on every gateway",
 	}, s.signOut)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "change_password", method: http.MethodPut, path: "/session/password", role: auth.RoleViewer,
 		summary: "Change the caller's own password, which ends the user's other sessions",
 	}, s.changePassword)
@@ -33,10 +54,10 @@ type signInInput struct {
 	Body api.SignIn
 }
 
-func (s *server) signIn(call *request, input *signInInput) (_ *jsonReply[api.Session], err error) {
+func (s *accountService) signIn(call *request, input *signInInput) (_ *jsonReply[api.Session], err error) {
 	switch body := input.Body; {
 	case body.Token != "":
-		call.principal, err = s.authenticateToken(body.Token)
+		call.principal, err = s.authorizer.authenticateToken(body.Token)
 	case body.Username == "":
 		return nil, newFieldProblem("body.username", "", "send username and password, or token")
 	default:
@@ -56,26 +77,26 @@ func (s *server) signIn(call *request, input *signInInput) (_ *jsonReply[api.Ses
 	return replyWith(convertPrincipal(call.principal))
 }
 
-func (s *server) getSession(call *request, _ *noInput) (*jsonReply[api.Session], error) {
+func (s *accountService) getSession(call *request, _ *noInput) (*jsonReply[api.Session], error) {
 	if call.httpRequest.Header.Get("Authorization") == "" {
 		s.setSessionCookie(call, s.auth.CreateSession(call.principal))
 	}
 	return replyWith(convertPrincipal(call.principal))
 }
 
-func (s *server) signOut(call *request, _ *noInput) (*noContent, error) {
+func (s *accountService) signOut(call *request, _ *noInput) (*noContent, error) {
 	s.setSessionCookie(call, "")
 	if err := s.auth.RevokeSession(call, call.principal); err != nil {
 		return nil, fmt.Errorf("the cookie is deleted, but a copy of it stays valid until it expires: %w", err)
 	}
-	return nil, s.confirmRevocation(call, nil)
+	return nil, confirmRevocation(call, s.control, nil)
 }
 
 type changePasswordInput struct {
 	Body api.PasswordChange
 }
 
-func (s *server) changePassword(call *request, input *changePasswordInput) (*noContent, error) {
+func (s *accountService) changePassword(call *request, input *changePasswordInput) (*noContent, error) {
 	if call.principal.User == "" {
 		return nil, newProblem(http.StatusConflict, "%s belongs to no user: use PUT /users/{name} to set a user's password",
 			call.principal.Name)
@@ -90,11 +111,11 @@ func (s *server) changePassword(call *request, input *changePasswordInput) (*noC
 	if err == nil && call.principal.GetTokenID() == "" {
 		s.setSessionCookie(call, s.auth.CreateSession(principal))
 	}
-	return nil, s.confirmRevocation(call, err)
+	return nil, confirmRevocation(call, s.control, err)
 }
 
 // setSessionCookie deletes the cookie when value is empty.
-func (s *server) setSessionCookie(call *request, value string) {
+func (s *accountService) setSessionCookie(call *request, value string) {
 	cookie := &http.Cookie{
 		Name: s.cookieName, Value: value, Path: api.BasePath, MaxAge: int(auth.SessionLifetime.Seconds()),
 		HttpOnly: true, Secure: call.isHTTPS(), SameSite: http.SameSiteStrictMode,
@@ -104,7 +125,7 @@ func (s *server) setSessionCookie(call *request, value string) {
 	}
 	http.SetCookie(call.writer, cookie)
 	// The request does not show whether the caller has used the proxy's prefix, or the gateway's own address.
-	if public, err := url.Parse(s.getPublicURL(call)); err == nil && public.Path != "" {
+	if public, err := url.Parse(call.getPublicURL()); err == nil && public.Path != "" {
 		cookie.Path = public.EscapedPath() + api.BasePath
 		http.SetCookie(call.writer, cookie)
 	}

@@ -14,23 +14,6 @@ import (
 // keyframeSearchLimit segments cover the longest GOP.
 const keyframeSearchLimit = 256
 
-// getEventOrigin returns the site, name and priority that an event's camera had at the time of the event. For an
-// event without an Origin it has the site from the camera's history, and the camera's present name and priority.
-func (s *server) getEventOrigin(event *cluster.Event) cluster.EventOrigin {
-	if event.Origin != nil {
-		return *event.Origin
-	}
-	camera, _ := s.control.GetCamera(event.Camera)
-	// Only stored events can be of an earlier camera with the same ID. A gap can start before the admission.
-	if event.Type.IsStored() && event.Type != cluster.EventGap && event.Time < camera.AdmittedAt {
-		return cluster.EventOrigin{}
-	}
-	return *camera.GetOriginAt(event.Time)
-}
-
-// getEventSite returns "" for an event that only callers with all sites may read.
-func (s *server) getEventSite(event *cluster.Event) string { return s.getEventOrigin(event).Site }
-
 // getSite returns the site of what the call reads or changes.
 func (r *request) getSite() string { return *cmp.Or(r.recordedSite, &r.camera.Spec.Site) }
 
@@ -147,7 +130,7 @@ func (r *request) checkRecordedInSites(interval clock.Interval) error {
 
 // limitVideoToSites is limitToSites for video, which starts at the keyframe before its interval. It moves the start
 // to the first keyframe of the permitted period, and sets call.earliestVideoTime.
-func (s *server) limitVideoToSites(call *request, interval clock.Interval) (clock.Interval, error) {
+func (s *playbackService) limitVideoToSites(call *request, interval clock.Interval) (clock.Interval, error) {
 	interval, period, err := call.limitToSites(interval)
 	if err != nil || period.Start <= call.camera.AdmittedAt {
 		return interval, err
@@ -167,14 +150,14 @@ func (s *server) limitVideoToSites(call *request, interval clock.Interval) (cloc
 	if err == nil { // The keyframe may be pending.
 		var coverage videolog.Coverage
 		if coverage, err = s.reader.ListRuns(call, call.camera.ID, searched); err == nil {
-			err = s.checkAcknowledged(call, interval, coverage)
+			err = s.recordings.checkAcknowledged(call, interval, coverage)
 		}
 	}
 	return clock.Interval{Start: interval.End, End: interval.End}, err
 }
 
 // limitLiveVideoToSites is limitVideoToSites for the period in which the call's camera is now.
-func (s *server) limitLiveVideoToSites(call *request, recent clock.Interval) (clock.Interval, error) {
+func (s *playbackService) limitLiveVideoToSites(call *request, recent clock.Interval) (clock.Interval, error) {
 	permitted := call.listPermittedPeriods()
 	if len(permitted) == 0 || permitted[len(permitted)-1].Start <= call.camera.AdmittedAt {
 		return recent, nil

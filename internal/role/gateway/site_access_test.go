@@ -182,9 +182,9 @@ func TestLiveViewStartsAtAKeyframeOfTheCallersSite(t *testing.T) {
 	admittedAt, movedAt := f.moveCamera()
 	httpRequest := httptest.NewRequest(http.MethodGet, "/", nil)
 	httpRequest.Header.Set("Authorization", "Bearer "+f.createToken("viewer", "west").Token)
-	call, err := f.server.authorizeLiveView(httpRequest, "a")
+	call, err := f.server.live.authorizeLiveView(httpRequest, "a")
 	require.NoError(t, err)
-	viewer, err := f.server.openLiveViewer(call, "main", nil)
+	viewer, err := f.server.live.openLiveViewer(call, "main", nil)
 	require.NoError(t, err)
 	defer viewer.closeViewer()
 	var source livefeed.Feed

@@ -14,17 +14,17 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-func (s *server) addSiteRoutes() {
-	addRoute(s, route{
+func (s *cameraService) addSiteRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_sites", method: http.MethodGet, path: "/sites", role: auth.RoleViewer,
 		readsView: true,
 		summary:   "List the sites that have cameras or a time zone, ordered by name",
 	}, s.listSites)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "put_site", method: http.MethodPut, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Set the time zone of a site's zone schedules",
 	}, s.putSite)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "delete_site", method: http.MethodDelete, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Remove a site's time zone; its cameras stay",
 	}, s.deleteSite)
@@ -40,7 +40,7 @@ type putSiteInput struct {
 	Body api.Site
 }
 
-func (s *server) listSites(call *request, _ *noInput) (*jsonReply[api.Page[api.Site]], error) {
+func (s *cameraService) listSites(call *request, _ *noInput) (*jsonReply[api.Page[api.Site]], error) {
 	sites := s.collectSites()
 	page := api.Page[api.Site]{Items: []api.Site{}}
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
@@ -51,7 +51,7 @@ func (s *server) listSites(call *request, _ *noInput) (*jsonReply[api.Page[api.S
 	return replyWith(page)
 }
 
-func (s *server) collectSites() map[string]api.Site {
+func (s *cameraService) collectSites() map[string]api.Site {
 	sites := map[string]api.Site{}
 	for _, document := range s.control.ListDocuments(controlclient.SiteTimeZoneKind) {
 		sites[document.Key] = api.Site{Name: document.Key, TimeZone: string(document.Value)}
@@ -65,7 +65,7 @@ func (s *server) collectSites() map[string]api.Site {
 	return sites
 }
 
-func (s *server) putSite(call *request, input *putSiteInput) (*jsonReply[api.Site], error) {
+func (s *cameraService) putSite(call *request, input *putSiteInput) (*jsonReply[api.Site], error) {
 	name, zoneName := strings.TrimSpace(input.Name), strings.TrimSpace(input.Body.TimeZone)
 	location, err := time.LoadLocation(zoneName)
 	// These names load, but mean UTC or the time zone of whichever machine loads them.
@@ -79,11 +79,11 @@ func (s *server) putSite(call *request, input *putSiteInput) (*jsonReply[api.Sit
 	return replyWith(api.Site{Name: name, TimeZone: zoneName, CameraCount: s.collectSites()[name].CameraCount})
 }
 
-func (s *server) deleteSite(call *request, input *SitePath) (*noContent, error) {
+func (s *cameraService) deleteSite(call *request, input *SitePath) (*noContent, error) {
 	if err := s.control.SyncView(call); err != nil {
 		return nil, err
 	}
-	scheduled := s.selectCameras(call, func(camera *cluster.Camera) bool {
+	scheduled := s.directory.selectCameras(call, func(camera *cluster.Camera) bool {
 		return camera.RemovedAt == 0 && camera.Spec.Site == input.Name && camera.Spec.HasSchedule()
 	})
 	if len(scheduled) > 0 {
@@ -95,7 +95,7 @@ func (s *server) deleteSite(call *request, input *SitePath) (*noContent, error) 
 }
 
 // checkSiteTimeZone refuses a spec whose schedules have no time zone.
-func (s *server) checkSiteTimeZone(call *request, spec *cluster.CameraSpec) error {
+func (s *cameraService) checkSiteTimeZone(call *request, spec *cluster.CameraSpec) error {
 	if !spec.HasSchedule() || s.control.GetSiteLocation(spec.Site) != nil {
 		return nil
 	}

@@ -67,8 +67,8 @@ func (n *cameraNames) indexCameras() {
 
 // checkGrantSites refuses a site that no camera has or had if cameras have another spelling of it. It accepts one that is
 // listed with that spelling, as the correction of a site's name requires in advance.
-func (s *server) checkGrantSites(sites []string) error {
-	names := cameraNames{cameras: s.cameras.List()}
+func (d *cameraDirectory) checkGrantSites(sites []string) error {
+	names := cameraNames{cameras: d.cameras.List()}
 	names.indexCameras()
 	isKnown := func(site string) bool {
 		return slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {

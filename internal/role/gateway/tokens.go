@@ -10,25 +10,25 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-func (s *server) addTokenRoutes() {
-	addRoute(s, route{
+func (s *accountService) addTokenRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_tokens", method: http.MethodGet, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true,
 		readsView: true,
 		summary:   "List API tokens without their secrets",
 	}, s.listTokens)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "create_token", method: http.MethodPost, path: "/tokens", role: auth.RoleAdmin, needsAllSites: true,
 		status:  http.StatusCreated,
 		summary: "Create an API token; only this reply has its secret",
 	}, s.createToken)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "revoke_token", method: http.MethodDelete, path: "/tokens/{token_id}", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Revoke a token, with the sessions, links and streams that use it",
 	}, s.revokeToken)
 }
 
-func (s *server) listTokens(call *request, input *PageQuery) (*jsonReply[api.Page[api.Token]], error) {
-	if err := s.reserveListItems(call, auth.MaxTokenCount); err != nil {
+func (s *accountService) listTokens(call *request, input *PageQuery) (*jsonReply[api.Page[api.Token]], error) {
+	if err := s.lists.reserveListItems(call, auth.MaxTokenCount); err != nil {
 		return nil, err
 	}
 	page, err := selectPage(call, *input, s.auth.ListTokens(), func(token auth.Token) string { return token.ID })
@@ -42,7 +42,7 @@ type createTokenInput struct {
 	Body api.TokenRequest
 }
 
-func (s *server) createToken(call *request, input *createTokenInput) (*jsonReply[api.Token], error) {
+func (s *accountService) createToken(call *request, input *createTokenInput) (*jsonReply[api.Token], error) {
 	body := input.Body
 	template := auth.Token{Name: body.Name, User: normalizeUserName(body.User)}
 	if template.User == "" && body.Role == "" {
@@ -72,7 +72,7 @@ type revokeTokenInput struct {
 	TokenID string `path:"token_id" maxLength:"16" doc:"The token's id, not its secret."`
 }
 
-func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent, error) {
+func (s *accountService) revokeToken(call *request, input *revokeTokenInput) (*noContent, error) {
 	if err := s.control.SyncView(call); err != nil {
 		return nil, err
 	}
@@ -85,7 +85,7 @@ func (s *server) revokeToken(call *request, input *revokeTokenInput) (*noContent
 			"the bootstrap token cannot revoke itself: create another admin, and revoke it as that admin")
 	}
 	call.auditDetail = describeToken(token)
-	return nil, s.confirmRevocation(call, s.auth.RevokeToken(call, call.principal, token))
+	return nil, confirmRevocation(call, s.control, s.auth.RevokeToken(call, call.principal, token))
 }
 
 func describeToken(token auth.Token) string {
@@ -93,7 +93,7 @@ func describeToken(token auth.Token) string {
 		describeGrant(token.Grant))
 }
 
-func (s *server) convertToken(token auth.Token) api.Token {
+func (s *accountService) convertToken(token auth.Token) api.Token {
 	converted := api.Token{
 		ID: token.ID, Name: token.Name, User: token.User, Role: string(token.Role), Sites: formatSites(token.Grant),
 		Owner: token.GetOwner(), CreatedBy: token.CreatedBy, CreatedAt: token.CreatedAt,

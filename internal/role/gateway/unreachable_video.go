@@ -15,8 +15,8 @@ import (
 // unreachablePageSize cameras are listed concurrently, so a page takes one timeout of the record nodes that are down.
 const unreachablePageSize = 50
 
-func (s *server) addUnreachableVideoRoutes() {
-	addRoute(s, route{
+func (s *timelineService) addUnreachableVideoRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_unreachable_video", method: http.MethodGet, path: "/status/unreachable-video", role: auth.RoleViewer,
 		summary: "List the cameras and times whose copies are all on record nodes that are down; a page can be short",
 	}, s.listUnreachableVideo)
@@ -26,13 +26,13 @@ type unreachableVideoInput struct {
 	Cursor string `query:"cursor" doc:"The next_cursor of the previous page."`
 }
 
-func (s *server) listUnreachableVideo(call *request,
+func (s *timelineService) listUnreachableVideo(call *request,
 	input *unreachableVideoInput) (*jsonReply[api.Page[api.UnreachableVideo]], error) {
 	isDown := map[string]bool{}
 	for _, node := range s.control.ListNodes(cluster.RoleRecord) {
 		isDown[node.Name] = node.DownSince != 0
 	}
-	candidates := s.selectCameras(call, func(camera *cluster.Camera) bool {
+	candidates := s.directory.selectCameras(call, func(camera *cluster.Camera) bool {
 		return len(listBlockingNodes(camera, isDown)) > 0
 	})
 	page, err := selectPage(call, PageQuery{Cursor: input.Cursor, Limit: unreachablePageSize}, candidates,

@@ -21,7 +21,7 @@ const (
 )
 
 // listPendingHoles returns the parts of interval that coverage lacks, and of which a capture node may still store video.
-func (s *server) listPendingHoles(ctx context.Context, cameraID string, interval clock.Interval,
+func (x *recordingIndex) listPendingHoles(ctx context.Context, cameraID string, interval clock.Interval,
 	coverage videolog.Coverage) []clock.Interval {
 	occupied := video.JoinRuns(coverage.Runs, interval)
 	for _, missing := range coverage.Missing {
@@ -31,12 +31,12 @@ func (s *server) listPendingHoles(ctx context.Context, cameraID string, interval
 	if len(holes) == 0 {
 		return nil
 	}
-	camera, _ := s.control.GetCamera(cameraID)
+	camera, _ := x.control.GetCamera(cameraID)
 	names := listPossibleHolders(&camera)
 	replies := make([][]clock.Interval, len(names))
 	var queries sync.WaitGroup
 	for index, name := range names {
-		queries.Go(func() { replies[index] = s.fetchUnstoredIntervals(ctx, &camera, name) })
+		queries.Go(func() { replies[index] = x.fetchUnstoredIntervals(ctx, &camera, name) })
 	}
 	queries.Wait()
 	unstored := slices.Concat(replies...)
@@ -55,21 +55,21 @@ func listPossibleHolders(camera *cluster.Camera) []string {
 
 // fetchUnstoredIntervals returns the times of which the named node may have unstored video of camera. If it neither replies
 // nor is presumed dead within unstoredVideoTimeout, those are the times at which other nodes took over its epochs.
-func (s *server) fetchUnstoredIntervals(ctx context.Context, camera *cluster.Camera, name string) []clock.Interval {
+func (x *recordingIndex) fetchUnstoredIntervals(ctx context.Context, camera *cluster.Camera, name string) []clock.Interval {
 	ctx, cancel := context.WithTimeout(ctx, unstoredVideoTimeout)
 	defer cancel()
 	takeovers := listTakeovers(camera, name)
 	intervals, err := backoff.Retry(ctx, func() ([]clock.Interval, error) {
-		if s.isPresumedDead(name) {
+		if x.isPresumedDead(name) {
 			return nil, nil
 		}
-		intervals, err := s.cameras.FetchUnstoredIntervals(ctx, camera.ID, name)
+		intervals, err := x.cameras.FetchUnstoredIntervals(ctx, camera.ID, name)
 		if len(takeovers) == 0 {
 			return intervals, nil
 		}
 		return intervals, err
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(unstoredVideoRetryInterval)))
-	if err == nil || s.isPresumedDead(name) {
+	if err == nil || x.isPresumedDead(name) {
 		return intervals
 	}
 	return takeovers
@@ -92,9 +92,9 @@ func listTakeovers(camera *cluster.Camera, name string) (intervals []clock.Inter
 
 // isPresumedDead reports whether no node is known to hear the named capture node. Its video may never arrive, so reads of
 // acknowledged video do not wait for it.
-func (s *server) isPresumedDead(name string) bool {
-	node, found := s.control.GetNode(name)
-	return !found || node.IsDeclaredDead() || s.feed.IsSilent(name) && (node.DownSince != 0 || !s.control.IsConnected())
+func (x *recordingIndex) isPresumedDead(name string) bool {
+	node, found := x.control.GetNode(name)
+	return !found || node.IsDeclaredDead() || x.feed.IsSilent(name) && (node.DownSince != 0 || !x.control.IsConnected())
 }
 
 func newPendingVideoProblem(cameraID string, start clock.Time) error {

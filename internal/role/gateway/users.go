@@ -21,22 +21,22 @@ const minPasswordLength = 8
 // userNamePattern has no colon, so a user cannot be mistaken for "token:NAME" in the audit log.
 var userNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._@+-]{0,63}$`)
 
-func (s *server) addUserRoutes() {
-	addRoute(s, route{
+func (s *accountService) addUserRoutes(routes *router) {
+	addRoute(routes, route{
 		id: "list_users", method: http.MethodGet, path: "/users", role: auth.RoleAdmin, needsAllSites: true,
 		readsView: true,
 		summary:   "List users, ordered by name",
 	}, s.listUsers)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "get_user", method: http.MethodGet, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
 		readsView: true,
 		summary:   "Get a user with its ETag",
 	}, s.getUser)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "put_user", method: http.MethodPut, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Create or update a user",
 	}, s.putUser)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "delete_user", method: http.MethodDelete, path: "/users/{name}", role: auth.RoleAdmin, needsAllSites: true,
 		summary: "Delete a user with its sessions, and the tokens that it has or created",
 	}, s.deleteUser)
@@ -47,8 +47,8 @@ type UserPath struct {
 	Name string `path:"name" maxLength:"128" doc:"User name. Letter case is ignored."`
 }
 
-func (s *server) listUsers(call *request, input *PageQuery) (*jsonReply[api.Page[api.User]], error) {
-	if err := s.reserveListItems(call, auth.MaxUserCount); err != nil {
+func (s *accountService) listUsers(call *request, input *PageQuery) (*jsonReply[api.Page[api.User]], error) {
+	if err := s.lists.reserveListItems(call, auth.MaxUserCount); err != nil {
 		return nil, err
 	}
 	page, err := selectPage(call, *input, s.auth.ListUsers(), func(user auth.User) string { return user.Name })
@@ -58,8 +58,8 @@ func (s *server) listUsers(call *request, input *PageQuery) (*jsonReply[api.Page
 	return replyWithPage(page, s.convertUser)
 }
 
-func (s *server) getUser(_ *request, input *UserPath) (*taggedReply[api.User], error) {
-	syncError := s.syncView()
+func (s *accountService) getUser(_ *request, input *UserPath) (*taggedReply[api.User], error) {
+	syncError := s.view.syncView()
 	user, err := s.auth.GetUser(normalizeUserName(input.Name))
 	if err != nil {
 		return nil, cmp.Or(syncError, err)
@@ -73,7 +73,7 @@ type putUserInput struct {
 	Body api.UserSpec
 }
 
-func (s *server) putUser(call *request, input *putUserInput) (*taggedReply[api.User], error) {
+func (s *accountService) putUser(call *request, input *putUserInput) (*taggedReply[api.User], error) {
 	name, password := normalizeUserName(input.Name), input.Body.Password
 	if !userNamePattern.MatchString(name) {
 		return nil, newFieldProblem("path.name", input.Name,
@@ -106,7 +106,7 @@ type deleteUserInput struct {
 	Preconditions
 }
 
-func (s *server) deleteUser(call *request, input *deleteUserInput) (*noContent, error) {
+func (s *accountService) deleteUser(call *request, input *deleteUserInput) (*noContent, error) {
 	name := normalizeUserName(input.Name)
 	call.auditDetail = "user " + name
 	return nil, s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) error {
@@ -115,7 +115,7 @@ func (s *server) deleteUser(call *request, input *deleteUserInput) (*noContent, 
 }
 
 // changeUser calls apply on a current view. After a concurrent write, it evaluates the preconditions again.
-func (s *server) changeUser(call *request, name string, preconditions Preconditions,
+func (s *accountService) changeUser(call *request, name string, preconditions Preconditions,
 	apply func(auth.UserChange) error) error {
 	isNew := false
 	change := auth.UserChange{Caller: call.principal, Name: name, Check: func(current auth.User) error {
@@ -131,19 +131,19 @@ func (s *server) changeUser(call *request, name string, preconditions Preconditi
 		case isNew:
 			return err
 		default:
-			return s.confirmRevocation(call, err)
+			return confirmRevocation(call, s.control, err)
 		}
 	}
 }
 
-func (s *server) computeUserETag(user auth.User) string {
+func (s *accountService) computeUserETag(user auth.User) string {
 	if user.ID == "" {
 		return ""
 	}
 	return s.auth.ComputeETag([]any{user.ID, user.PasswordID, user.Role, formatSites(user.Grant)})
 }
 
-func (s *server) replyWithUser(user auth.User) (*taggedReply[api.User], error) {
+func (s *accountService) replyWithUser(user auth.User) (*taggedReply[api.User], error) {
 	converted := s.convertUser(user)
 	return &taggedReply[api.User]{ETag: converted.ETag, Body: converted}, nil
 }
@@ -151,7 +151,7 @@ func (s *server) replyWithUser(user auth.User) (*taggedReply[api.User], error) {
 func normalizeUserName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 // parseGrant refuses an empty site name, because dropping it could leave the list that means all sites.
-func (s *server) parseGrant(role string, sites []string) (auth.Grant, error) {
+func (s *accountService) parseGrant(role string, sites []string) (auth.Grant, error) {
 	sites = convertSlice(sites, strings.TrimSpace)
 	for index, site := range sites {
 		if site == "" || utf8.RuneCountInString(site) > cameraspec.MaxTextLength {
@@ -159,7 +159,7 @@ func (s *server) parseGrant(role string, sites []string) (auth.Grant, error) {
 				fmt.Sprintf("use a site of 1 to %d characters, or omit sites for every site", cameraspec.MaxTextLength))
 		}
 	}
-	if err := s.checkGrantSites(sites); err != nil {
+	if err := s.directory.checkGrantSites(sites); err != nil {
 		return auth.Grant{}, err
 	}
 	slices.Sort(sites)
@@ -176,7 +176,7 @@ func describeGrant(grant auth.Grant) string {
 // formatSites never returns nil, which would be encoded as null.
 func formatSites(grant auth.Grant) []string { return append([]string{}, grant.Sites...) }
 
-func (s *server) convertUser(user auth.User) api.User {
+func (s *accountService) convertUser(user auth.User) api.User {
 	return api.User{
 		Name: user.Name, Role: string(user.Role), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "",
 		CreatedAt: user.CreatedAt, ETag: s.computeUserETag(user),

@@ -11,16 +11,17 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/time/rate"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
-	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/videolog"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
@@ -31,13 +32,45 @@ const (
 	maxExportWait = 30 * time.Second
 )
 
-func (s *server) addVideoRoutes() {
-	addStreamRoute(s, route{
+// playbackService serves recorded video as files, playlists and signed evidence, and the links to them.
+type playbackService struct {
+	env            *node.Env
+	control        *controlclient.Client
+	reader         limitedReader
+	library        *video.Library
+	auth           *auth.Service
+	authorizer     *authorizer
+	auditor        *auditor
+	streams        *streamSender
+	eventReader    *eventReader
+	recordings     *recordingIndex
+	alerts         *alertService
+	live           *liveService
+	servedVersions *lru.Cache[versionKey, string] // ETags of video.mp4
+}
+
+func (s *playbackService) addRoutes(routes *router) {
+	s.addVideoRoutes(routes)
+	s.addHLSRoutes(routes)
+	s.addCaseRoutes(routes)
+	s.addLinkRoutes(routes)
+	s.addEvidenceRoutes(routes)
+	s.addAlertClipRoutes(routes)
+}
+
+func (s *playbackService) addVideoRoutes(routes *router) {
+	addStreamRoute(routes, route{
 		id: exportVideoAction, method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
 		auditsView:       true,
 		servesRecordings: true,
 		summary:          "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",
 	}, "video/mp4", s.writeVideo)
+	addStreamRoute(routes, route{
+		id: "read_segment", method: http.MethodGet, path: "/cameras/{id}/segments/{segment_id}", role: auth.RoleViewer,
+		auditsView:       true,
+		servesRecordings: true,
+		summary:          "Read a segment's bytes, in which the camera's NAL units are unchanged",
+	}, "application/octet-stream", s.readSegment)
 }
 
 // LinkQuery documents the parameter with which a signed link authenticates.
@@ -54,7 +87,7 @@ type VideoQuery struct {
 
 // parseVideoInterval returns the part of the interval in which the camera can have video, checks it
 // against the call's link and notes it for the audit log. It can be empty.
-func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Interval, error) {
+func (s *playbackService) parseVideoInterval(call *request, query RangeQuery) (clock.Interval, error) {
 	interval, err := query.parseInterval()
 	if err == nil {
 		interval, err = s.limitVideoToSites(call, interval)
@@ -82,7 +115,7 @@ func (s *server) parseVideoInterval(call *request, query RangeQuery) (clock.Inte
 }
 
 // parseExportInterval is parseVideoInterval, after waiting for an end that is at most maxExportWait away.
-func (s *server) parseExportInterval(call *request, query RangeQuery) (clock.Interval, error) {
+func (s *playbackService) parseExportInterval(call *request, query RangeQuery) (clock.Interval, error) {
 	if requested, err := query.parseInterval(); err == nil && requested.End <= s.env.Clock.Now().Add(maxExportWait) {
 		concurrency.Sleep(call, requested.End.Sub(s.env.Clock.Now()))
 		if camera, found := s.control.GetCamera(call.camera.ID); found { // It may have left the caller's sites meanwhile.
@@ -92,111 +125,12 @@ func (s *server) parseExportInterval(call *request, query RangeQuery) (clock.Int
 	return s.parseVideoInterval(call, query)
 }
 
-// waitForRecorded waits for the part of interval that may still be on its way to the record nodes. It leaves
-// errors to the read that follows.
-func (s *server) waitForRecorded(ctx context.Context, cameraID string, interval clock.Interval) {
-	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
-	defer cancel()
-	for s.env.Clock.Now().Sub(interval.End) <= gapindex.InFlightTimeout && interval.Start < interval.End {
-		coverage, err := s.reader.ListRuns(ctx, cameraID, clock.Interval{Start: interval.End - 1, End: interval.End})
-		if err == nil && (coverage.AcknowledgedUntil >= interval.End || s.isOffline(ctx, cameraID, coverage)) ||
-			!concurrency.Sleep(ctx, inFlightPollInterval) {
-			return
-		}
-	}
-}
-
-// isOffline reports whether the camera has an open gap, and its owner no video beyond coverage.
-func (s *server) isOffline(ctx context.Context, cameraID string, coverage videolog.Coverage) bool {
-	if s.env.Clock.Now().Sub(coverage.AcknowledgedUntil) <= gapindex.InFlightTimeout {
-		return false
-	}
-	camera, _ := s.control.GetCamera(cameraID)
-	live := s.cameras.GetStatus(ctx, &camera)
-	return live.IsReported && live.Status.State == cluster.CameraOffline &&
-		!hasVideoAfter(live.Status, coverage.AcknowledgedUntil)
-}
-
-// maxSessionOffset bounds the difference between the times that two sessions give one frame, on a usual link.
-const maxSessionOffset = 100 * time.Millisecond
-
-// hasVideoAfter reports whether the owner has received frames after logEnd. After a move, its discarded copy of the log's
-// last frame can end slightly later. More discarded video counts, because another node may import it.
-func hasVideoAfter(status *cluster.CameraStatus, logEnd clock.Time) bool {
-	excess := clock.Interval{Start: logEnd, End: status.ReceivedUntil}
-	return excess.End > excess.Start &&
-		(excess.End.Sub(excess.Start) > maxSessionOffset || len(clock.SubtractIntervals(excess, status.UnheldIntervals)) > 0)
-}
-
-// checkAcknowledged fails while the camera's owner may have video of interval that is not yet readable.
-func (s *server) checkAcknowledged(call *request, interval clock.Interval, coverage videolog.Coverage) error {
-	if coverage.AcknowledgedUntil >= interval.End || interval.Start == interval.End {
-		return nil
-	}
-	start := max(coverage.AcknowledgedUntil, interval.Start)
-	live := s.cameras.GetStatus(call, &call.camera)
-	// Without a published gap, the rest of interval is still on the camera's link.
-	isPending := hasVideoAfter(live.Status, start) || live.Status.State == cluster.CameraRecording ||
-		live.Status.IsGapTentative
-	if live.IsReported && isPending || !live.IsReported && s.feed.IsSilent(call.camera.Owner) {
-		return newPendingVideoProblem(call.camera.ID, start)
-	}
-	return nil
-}
-
-// storedVideo is what the record nodes have of an interval.
-type storedVideo struct {
-	videolog.Coverage
-	// pendingHoles are the parts of the interval that a capture node may still fill.
-	pendingHoles []clock.Interval
-	// pendingError is nil if there are none.
-	pendingError error
-}
-
-// findStoredVideo must precede the read of interval, because video can be acknowledged between the two. It waits for
-// the import that follows a recent change of owner.
-func (s *server) findStoredVideo(call *request, interval clock.Interval) (storedVideo, error) {
-	s.waitForRecorded(call, call.camera.ID, interval)
-	for {
-		stored, isImporting, err := s.readStoredVideo(call, interval)
-		if !isImporting || !concurrency.Sleep(call, inFlightPollInterval) {
-			return stored, err
-		}
-	}
-}
-
-func (s *server) readStoredVideo(call *request, interval clock.Interval) (stored storedVideo, isImporting bool, err error) {
-	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
-	defer cancel()
-	if stored.Coverage, err = s.reader.ListRuns(ctx, call.camera.ID, interval); err != nil {
-		return stored, false, err
-	}
-	if stored.pendingError = s.checkAcknowledged(call, interval, stored.Coverage); stored.pendingError != nil {
-		tailStart := max(stored.AcknowledgedUntil, interval.Start)
-		stored.pendingHoles, interval.End = []clock.Interval{{Start: tailStart, End: interval.End}}, tailStart
-	}
-	if holes := s.listPendingHoles(ctx, call.camera.ID, interval, stored.Coverage); len(holes) > 0 {
-		stored.pendingHoles = append(holes, stored.pendingHoles...)
-		stored.pendingError = newPendingVideoProblem(call.camera.ID, holes[0].Start)
-		isImporting = s.env.Clock.Now().Sub(holes[0].End) < importWait
-	}
-	return stored, isImporting, nil
-}
-
-// convertAbsence replaces mp4mux.ErrNoFrames while video of the interval may be pending.
-func (v storedVideo) convertAbsence(err error) error {
-	if errors.Is(err, mp4mux.ErrNoFrames) {
-		return cmp.Or(v.pendingError, err)
-	}
-	return err
-}
-
 // streamCompleteVideo is streamVideo for a response that cannot state what it lacks. It fails while video before a
 // past end may be pending.
-func (s *server) streamCompleteVideo(call *request, interval clock.Interval,
+func (s *playbackService) streamCompleteVideo(call *request, interval clock.Interval,
 	write func(*bulkWriter, videolog.Coverage) error) error {
-	return s.streamVideo(call, interval, func(output *bulkWriter) error {
-		stored, err := s.findStoredVideo(call, interval)
+	return s.streams.streamVideo(call, interval, func(output *bulkWriter) error {
+		stored, err := s.recordings.findStoredVideo(call, interval)
 		if err != nil || stored.pendingError != nil && !call.isUntilNow {
 			return cmp.Or(err, stored.pendingError)
 		}
@@ -204,7 +138,7 @@ func (s *server) streamCompleteVideo(call *request, interval clock.Interval,
 	})
 }
 
-func (s *server) writeVideo(call *request, input *VideoQuery) error {
+func (s *playbackService) writeVideo(call *request, input *VideoQuery) error {
 	interval, err := s.parseExportInterval(call, input.RangeQuery)
 	if err != nil {
 		return err
@@ -257,31 +191,36 @@ func buildExportName(cameraID string, interval clock.Interval) string {
 	return cameraID + "_" + interval.Start.Std().Format("20060102T150405Z")
 }
 
-// streamVideo calls write within the limits of a video stream, and explains an interval without video.
-func (s *server) streamVideo(call *request, interval clock.Interval, write func(*bulkWriter) error) error {
-	err := s.videoSlots.runInSlot(call, func() error {
-		output := s.newBulkWriter(call)
-		defer output.Close()
-		if s.config.VideoStreamMbps > 0 {
-			output.bandwidth.SetLimit(rate.Limit(s.config.VideoStreamMbps * 1e6 / 8))
-		}
-		return write(output)
-	})
-	if errors.Is(err, http.ErrBodyNotAllowed) {
-		return nil // HEAD stops at the first byte
-	}
-	if errors.Is(err, mp4mux.ErrNoFrames) {
-		description := "from " + describeInterval(interval)
-		if interval.Start == interval.End { // The limits of the caller's sites or of the recording have left nothing.
-			description = "in the requested interval"
-		}
-		return newProblem(http.StatusNotFound,
-			"camera %q has no video %s: see GET /cameras/%[1]s/gaps for the cause, and choose another start and end",
-			call.camera.ID, description)
-	}
-	return err
-}
-
 func describeInterval(interval clock.Interval) string {
 	return fmt.Sprintf("%s to %s", interval.Start, interval.End)
+}
+
+type readSegmentInput struct {
+	CameraPath
+	SegmentID string `path:"segment_id"`
+}
+
+// readSegment bypasses the playback cache: its callers read each segment once, and would evict
+// what players share.
+func (s *playbackService) readSegment(call *request, input *readSegmentInput) error {
+	epoch, sequence, err := segment.ParseID(input.SegmentID)
+	if err != nil {
+		return newProblem(http.StatusNotFound, "%.300s", err.Error())
+	}
+	return s.streams.videoSlots.runInSlot(call, func() error {
+		ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
+		defer cancel()
+		stored, err := s.reader.ReadSegment(ctx, call.camera.ID, epoch, sequence)
+		if err != nil {
+			return err
+		}
+		defer stored.Body.Release()
+		if err := call.checkRecordedInSites(clock.Interval{Start: stored.Start, End: stored.End}); err != nil {
+			return err
+		}
+		if call.auditDetail = describeNearbyVideo(stored.Start); s.auditor.allowItemEntry(call) {
+			call.auditDetail = describeInterval(stored.Interval())
+		}
+		return s.streams.writeBulk(call, stored.Body.Bytes)
+	})
 }

@@ -283,7 +283,7 @@ func TestPlaybackDoesNotWaitForAnOfflineCamera(t *testing.T) {
 	f.advanceClock(time.Minute)
 	ctx, cancel := context.WithTimeout(t.Context(), defaultRouteTimeout-time.Second)
 	defer cancel()
-	f.server.waitForRecorded(ctx, "a", clock.Interval{Start: start, End: f.getTime().Add(time.Hour)})
+	f.server.recordings.waitForRecorded(ctx, "a", clock.Interval{Start: start, End: f.getTime().Add(time.Hour)})
 	require.NoError(t, ctx.Err())
 }
 

@@ -37,7 +37,7 @@ type versionKey struct {
 
 // matchVersion records the version of file, and reports whether the bytes that the caller may already have of it are
 // of that version. A player starts each playback with a range at byte 0, and sends no If-Range when it seeks.
-func (s *server) matchVersion(call *request, file *video.File, interval clock.Interval,
+func (s *playbackService) matchVersion(call *request, file *video.File, interval clock.Interval,
 	coverage videolog.Coverage) bool {
 	key := versionKey{camera: call.camera.ID, interval: interval}
 	firstETag, wasServed, _ := s.servedVersions.PeekOrAdd(key, file.ETag)
@@ -55,7 +55,7 @@ func (s *server) matchVersion(call *request, file *video.File, interval clock.In
 
 // mayHaveChanged reports whether another gateway may have served other bytes for interval: before its end, or before
 // video was added to it or removed from it.
-func (s *server) mayHaveChanged(call *request, file *video.File, interval clock.Interval,
+func (s *playbackService) mayHaveChanged(call *request, file *video.File, interval clock.Interval,
 	coverage videolog.Coverage) bool {
 	expiryTime := s.control.GetSettings().GetLatestExpiryTime()
 	mayLackKeyframe := file.GetStart() > interval.Start && interval.Start.Add(-maxLiveAge) < expiryTime
@@ -75,7 +75,7 @@ func (s *server) mayHaveChanged(call *request, file *video.File, interval clock.
 
 // storeProvisionalVersion precedes a file that ends before interval does. While the camera's connection can still deliver
 // the rest, it stores the version in the call's audit entry, where every gateway finds it.
-func (s *server) storeProvisionalVersion(call *request, file *video.File, interval clock.Interval) error {
+func (s *playbackService) storeProvisionalVersion(call *request, file *video.File, interval clock.Interval) error {
 	if s.env.Clock.Now().Sub(interval.End) > maxFrameDelay {
 		return nil
 	}
@@ -91,13 +91,13 @@ func (s *server) storeProvisionalVersion(call *request, file *video.File, interv
 // been this URL with the meaning "until now", or whether interval had another provisional version than file, or an unknown one
 // while late frames could extend it. A gateway of the first release, whose audit entries have no Origin, had another file
 // layout at any time.
-func (s *server) mayHaveOtherExport(ctx context.Context, call *request, file *video.File, interval clock.Interval) bool {
+func (s *playbackService) mayHaveOtherExport(ctx context.Context, call *request, file *video.File, interval clock.Interval) bool {
 	settledTime := interval.End.Add(2 * maxFrameDelay)
 	searched := clock.Interval{Start: interval.Start, End: settledTime}
 	if file.MayPrecedeUpgrade() {
 		searched.End = clock.MaxTime
 	}
-	events, err := s.listAllEvents(ctx, eventlog.ListOptions{
+	events, err := s.eventReader.listAllEvents(ctx, eventlog.ListOptions{
 		Type: cluster.EventAudit, Cameras: []string{call.camera.ID}, Interval: searched,
 		Labels: [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
 	})

@@ -12,6 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -25,35 +28,43 @@ const (
 	viewSyncTimeout       = 5 * time.Second
 )
 
+// viewGuard checks that the view of the control state is current enough for an answer.
+type viewGuard struct {
+	control         *controlclient.Client
+	viewCheck       *viewcheck.Checker
+	viewSyncLimiter *rate.Limiter
+	viewSyncs       singleflight.Group
+}
+
 // syncView catches up with the changes made through other gateways before the call. It precedes each statement that an
 // ID or a token is unknown. Concurrent calls share one request, at a rate that callers cannot raise.
-func (s *server) syncView() error {
-	if !s.control.IsConnected() {
+func (g *viewGuard) syncView() error {
+	if !g.control.IsConnected() {
 		return fmt.Errorf("%w: this gateway reaches no leader: retry, or use another gateway", controlclient.ErrUnavailable)
 	}
-	_, err, _ := s.viewSyncs.Do("", func() (any, error) {
-		time.Sleep(s.viewSyncLimiter.Reserve().Delay())
-		s.viewSyncs.Forget("") // A later caller needs a later request.
+	_, err, _ := g.viewSyncs.Do("", func() (any, error) {
+		time.Sleep(g.viewSyncLimiter.Reserve().Delay())
+		g.viewSyncs.Forget("") // A later caller needs a later request.
 		ctx, cancel := context.WithTimeout(context.Background(), viewSyncTimeout)
 		defer cancel()
-		return nil, s.control.SyncView(ctx)
+		return nil, g.control.SyncView(ctx)
 	})
 	return err
 }
 
 // confirmView reports whether the view has the listed changes from before the call, as the leader or else peers show.
-func (s *server) confirmView() bool {
+func (g *viewGuard) confirmView() bool {
 	var syncErr error
 	isDone := make(chan struct{})
 	go func() {
 		defer close(isDone)
-		syncErr = s.syncView()
+		syncErr = g.syncView()
 	}()
 	select {
 	case <-isDone:
-		return syncErr == nil || s.viewCheck.ConfirmWithPeers()
+		return syncErr == nil || g.viewCheck.ConfirmWithPeers()
 	case <-time.After(viewcheck.LeaderTimeout):
-		if s.viewCheck.ConfirmWithPeers() {
+		if g.viewCheck.ConfirmWithPeers() {
 			return true
 		}
 		<-isDone
@@ -62,9 +73,9 @@ func (s *server) confirmView() bool {
 }
 
 // checkView refuses a read whose answer depends on changes that this gateway may lack.
-func (s *server) checkView(declaration *route) error {
-	confirmAfterOutage := func() bool { return s.viewCheck.WaitForLeaderAfterOutage() && s.confirmView() }
-	if declaration.readsView && !s.confirmView() && !confirmAfterOutage() || declaration.servesRecordings && s.viewCheck.LacksRecordNode() {
+func (g *viewGuard) checkView(declaration *route) error {
+	confirmAfterOutage := func() bool { return g.viewCheck.WaitForLeaderAfterOutage() && g.confirmView() }
+	if declaration.readsView && !g.confirmView() && !confirmAfterOutage() || declaration.servesRecordings && g.viewCheck.LacksRecordNode() {
 		return newOutdatedViewProblem()
 	}
 	return nil

@@ -185,7 +185,7 @@ func TestCutOffGatewayListsOnlyIfItHasSeenTheOtherGatewayStop(t *testing.T) {
 			defer isolated.blockTraffic()
 			_, observer := f.control.Connect(t, "capture-9", cluster.RoleCapture, controlclient.Options{})
 			require.NoError(t, f.control.Admin.Decommission(t.Context(), "admin")) // It is a gateway too.
-			require.NoError(t, isolated.server.syncView())
+			require.NoError(t, isolated.server.view.syncView())
 			expected := http.StatusOK
 			if !hasSeenStop {
 				expected = http.StatusServiceUnavailable
@@ -199,7 +199,7 @@ func TestCutOffGatewayListsOnlyIfItHasSeenTheOtherGatewayStop(t *testing.T) {
 				return slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == "gateway-0" && node.DownSince != 0 })
 			})
 			if hasSeenStop {
-				require.NoError(t, isolated.server.syncView())
+				require.NoError(t, isolated.server.view.syncView())
 				isolated.blockTraffic("control-0")
 				f.control.Connect(t, "detect-9", cluster.RoleDetect, controlclient.Options{}) // It increases the revision.
 			}
@@ -242,7 +242,7 @@ func TestCutOffGatewayServesNoOutdatedCameraBeforeItDetectsTheCut(t *testing.T) 
 	// On a busy host an attempt can outlast the detection, so only a 503 in each counts.
 	for attempt := 0; attempt < 5 && status == http.StatusServiceUnavailable; attempt++ {
 		isolated.blockTraffic()
-		waitUntil(t, "the gateway reaches the leader", func() bool { return isolated.server.syncView() == nil })
+		waitUntil(t, "the gateway reaches the leader", func() bool { return isolated.server.view.syncView() == nil })
 		isolated.blockTraffic("control-0")
 		f.putCamera("a", "site-"+strconv.Itoa(attempt))
 		status = isolated.get("/cameras/a").status

@@ -12,13 +12,13 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-func (s *server) addZoneRoutes() {
+func (s *cameraService) addZoneRoutes(routes *router) {
 	const path = "/cameras/{id}/zones/{zone}/disarm"
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "disarm_zone", method: http.MethodPut, path: path, role: auth.RoleOperator,
 		summary: "Suspend a zone's alerts for a bounded time",
 	}, s.disarmZone)
-	addRoute(s, route{
+	addRoute(routes, route{
 		id: "arm_zone", method: http.MethodDelete, path: path, role: auth.RoleOperator,
 		summary: "Arm a disarmed zone now",
 	}, func(call *request, input *armInput) (*noContent, error) {
@@ -43,7 +43,7 @@ type disarmInput struct {
 	Body api.DisarmRequest
 }
 
-func (s *server) disarmZone(call *request, input *disarmInput) (*jsonReply[api.DisarmedZone], error) {
+func (s *cameraService) disarmZone(call *request, input *disarmInput) (*jsonReply[api.DisarmedZone], error) {
 	until := s.env.Clock.Now().Add(time.Duration(input.Body.DurationSeconds * float64(time.Second)))
 	call.auditDetail = "until " + until.String()
 	if err := s.setDisarmedUntil(call, input.Zone, until, input.Preconditions); err != nil {
@@ -52,7 +52,7 @@ func (s *server) disarmZone(call *request, input *disarmInput) (*jsonReply[api.D
 	return replyWith(api.DisarmedZone{Zone: input.Zone, Until: until.Std()})
 }
 
-func (s *server) setDisarmedUntil(call *request, zone int, until clock.Time, preconditions Preconditions) error {
+func (s *cameraService) setDisarmedUntil(call *request, zone int, until clock.Time, preconditions Preconditions) error {
 	expected, err := s.checkCameraPreconditions(call, preconditions)
 	if err != nil {
 		return err
