@@ -10,6 +10,7 @@ type Status struct {
 	// ControlLeader is empty while the control nodes have no leader or cannot be reached. The lags, rates and
 	// storage figures are then unknown, and zero.
 	ControlLeader     string       `json:"control_leader" doc:"Empty without a leader. The lags, rates and storage figures are then unknown, and zero."`
+	ClusterVersion    int          `json:"cluster_version" doc:"The format version that every node understands. It rises once every node runs a newer release."`
 	Problems          []Health     `json:"problems"`
 	Cameras           CameraCounts `json:"cameras"`
 	MaxRecordingLagMS float64      `json:"max_recording_lag_ms"`
@@ -85,6 +86,7 @@ type Node struct {
 	State         string        `json:"state" doc:"active, draining, decommissioning or removed."`
 	Alive         bool          `json:"alive"`
 	Version       string        `json:"version,omitempty" doc:"Absent for a node that has not reported, or that runs the first release."`
+	FormatVersion int           `json:"format_version" doc:"The highest cluster version that the node supports."`
 	EventMember   bool          `json:"event_member,omitempty" doc:"The record node is in the group that stores all events. A new member is marked once the group has copied them."`
 	Capture       *CaptureNode  `json:"capture,omitempty"`
 	Record        *RecordNode   `json:"record,omitempty"`

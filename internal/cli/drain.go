@@ -200,7 +200,7 @@ func describeTransition(node api.Node, status api.Status) string {
 	case len(progress.WaitingFor) > 0:
 		text += ", not confirmed by " + strings.Join(progress.WaitingFor, ", ")
 		if index := slices.IndexFunc(status.Problems, func(problem api.Health) bool {
-			return problem.Kind == "node_outdated" || problem.Kind == "event_group_unavailable"
+			return problem.Kind == "event_group_unavailable"
 		}); index >= 0 {
 			text += "; " + status.Problems[index].Message
 		}

@@ -25,14 +25,14 @@ func TestDrainSaysThatTooFewRecordMachinesRemain(t *testing.T) {
 	require.NotContains(t, describeTransition(draining, status), "record machines")
 }
 
-func TestDecommissionNamesTheOutdatedNodeThatItWaitsFor(t *testing.T) {
+func TestDecommissionNamesTheEventGroupThatItWaitsFor(t *testing.T) {
 	var leaving api.Node
 	require.NoError(t, json.Unmarshal([]byte(`{"name": "a", "role": "record", "alive": true,
 		"decommission": {"waiting_for": ["b"]}}`), &leaving))
 	status := api.Status{Problems: []api.Health{{Kind: "node_down", Message: "c is down"}}}
 	require.Contains(t, describeTransition(leaving, status), "not confirmed by b; repair")
-	status.Problems = append(status.Problems, api.Health{Kind: "node_outdated", Message: "upgrade b"})
-	require.Contains(t, describeTransition(leaving, status), "not confirmed by b; upgrade b; repair")
+	status.Problems = append(status.Problems, api.Health{Kind: "event_group_unavailable", Message: "start b"})
+	require.Contains(t, describeTransition(leaving, status), "not confirmed by b; start b; repair")
 }
 
 func TestRefusedDecommissionOfAMachineLeavesItsNodesInTheirStates(t *testing.T) {

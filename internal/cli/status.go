@@ -72,7 +72,7 @@ func buildStatusRows(status api.Status) [][]any {
 		}
 	}
 	return [][]any{
-		{"Cluster", health + ", control leader " + status.ControlLeader},
+		{"Cluster", health + ", control leader " + status.ControlLeader}, {"Version", describeClusterVersion(status)},
 		{
 			"Recording", fmt.Sprintf("%d of %d cameras, %.0f Mbit/s, worst lag %.0f ms", cameras.Recording, cameras.Total,
 				status.IngestMbps, status.MaxRecordingLagMS),
@@ -159,4 +159,25 @@ func printSection[T any](items []T, header string, buildRow func(T) []any) error
 	}
 	fmt.Println()
 	return printTable(items, header, buildRow)
+}
+
+// describeClusterVersion names a node that keeps the cluster version from rising.
+func describeClusterVersion(status api.Status) string {
+	newestVersion, olderNames := 0, []string{}
+	for _, node := range status.Nodes {
+		newestVersion = max(newestVersion, node.FormatVersion)
+	}
+	for _, node := range status.Nodes {
+		if node.FormatVersion < newestVersion && node.State != "removed" {
+			olderNames = append(olderNames, node.Name)
+		}
+	}
+	switch {
+	case status.ClusterVersion == 0:
+		return "unknown to this gateway"
+	case status.ClusterVersion >= newestVersion || len(olderNames) == 0:
+		return fmt.Sprint(status.ClusterVersion)
+	}
+	return fmt.Sprintf("%d; rises to %d after the upgrade of %d nodes: %s", status.ClusterVersion, newestVersion, len(olderNames),
+		strings.Join(olderNames[:min(len(olderNames), maxListedNodes)], ", "))
 }

@@ -1,20 +1,29 @@
 package cluster
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 )
 
-func TestListOutdatedNodes(t *testing.T) {
-	nodes := slices.Values([]Node{
-		{Name: "record", Role: RoleRecord, FormatVersion: FormatVersion1},
-		{Name: "down", Role: RoleControl, DownSince: 1},
-		{Name: "removed", Role: RoleControl, State: NodeRemoved},
-		{Name: "current", Role: RoleControl, FormatVersion: FormatVersion},
-	})
-	assert.Equal(t, []string{"down"}, ListOutdatedNodes(nodes, FormatVersion1))
-	assert.Equal(t, []string{"down", "record"}, ListOutdatedNodes(nodes, FormatVersion2))
-	assert.Equal(t, []string{"record"}, ListOutdatedNodes(nodes, FormatVersion2, RoleRecord, RoleCapture))
+func TestFindNewerFieldNamesOnlyNonZeroFieldsAboveTheClusterVersion(t *testing.T) {
+	type options struct {
+		Old     int
+		Regions []int `since:"3" api:"regions"`
+	}
+	type spec struct {
+		IsMarked bool `since:"3" api:"marked"`
+		Options  *options
+		Zones    []options
+	}
+	for expected, value := range map[string]spec{
+		"":        {Zones: []options{{Old: 1, Regions: []int{}}}},
+		"marked":  {IsMarked: true},
+		"regions": {Options: &options{}, Zones: []options{{Regions: []int{0}}, {}}},
+	} {
+		name, _ := FindNewerField(&value, FormatVersion2)
+		assert.Equal(t, expected, name)
+		name, _ = FindNewerField(&value, FormatVersion3)
+		assert.Empty(t, name)
+	}
 }

@@ -41,8 +41,7 @@ type Node struct {
 	Address  string    `cbor:"Address"` // host:port of the node's RPC listener
 	State    NodeState `cbor:"State"`
 	Capacity Capacity  `cbor:"Capacity"`
-	// FormatVersion is that of the node's build. It is zero until a leader that knows the field has stored it, so
-	// HasRegistration ignores it.
+	// FormatVersion is that of the node's build.
 	FormatVersion int `cbor:"FormatVersion,omitempty"`
 	// Settings are the flags of a control node, from which the leader derives the cluster's settings.
 	Settings Settings   `cbor:"Settings,omitzero"`
@@ -78,7 +77,6 @@ func (n Node) GetFailureDomain() string { return cmp.Or(n.Domain, n.Machine) }
 
 // HasRegistration reports whether the fields that a node declares about itself equal those of other.
 func (n Node) HasRegistration(other Node) bool {
-	n.Capacity.UnprovenDevice = other.Capacity.UnprovenDevice // A leader of format version 1 drops it.
 	return n.Role == other.Role && n.Machine == other.Machine && n.Domain == other.Domain && n.Address == other.Address &&
 		n.Capacity == other.Capacity && n.Settings == other.Settings
 }

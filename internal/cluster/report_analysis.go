@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -99,13 +97,8 @@ type LaneStatus struct {
 	BlindCause       BlindCause    `cbor:"BlindCause,omitempty"`
 	// DisarmedUntil is that of the camera in the view of the lane's node.
 	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil,omitempty"`
-	// SettingsChecksum is ComputeAnalysisChecksum in that view, or zero from release 050efbe.
-	SettingsChecksum uint32 `cbor:"SettingsChecksum,omitempty"`
-}
-
-// ComputeAnalysisChecksum identifies the fields that decide what raises an alert.
-func (s *CameraSpec) ComputeAnalysisChecksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendln(nil, s.Detector, s.Zones, s.ZoneSettings, s.Detection))
+	// DeclaredRevision is that of the camera in that view. It is zero, which means unknown, before FormatVersion3.
+	DeclaredRevision int64 `cbor:"DeclaredRevision,omitempty"`
 }
 
 // BlindCause says why a camera cannot see an intrusion. It is empty for a camera that can.

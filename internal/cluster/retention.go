@@ -13,6 +13,8 @@ import (
 
 // Settings are cluster-wide. Control commits them, and every view has them.
 type Settings struct {
+	// ClusterVersion is zero before FormatVersion3. Use GetClusterVersion or HasClusterVersion.
+	ClusterVersion int `cbor:"ClusterVersion,omitempty"`
 	// Retention is how long video is kept. Zero keeps the bytes that admission allows. It decides no deletion by
 	// itself: ExpiryTime does.
 	Retention time.Duration `cbor:"Retention"`
@@ -35,7 +37,7 @@ type Settings struct {
 	// AreCredentialsSuspended is true while a restored state may lack revocations. Gateways then refuse every caller.
 	AreCredentialsSuspended bool `cbor:"AreCredentialsSuspended,omitempty"`
 	// MinGeneration is, while AreCredentialsSuspended, the pki.Generation below which certificates may be revoked. Only
-	// views have it. A node before FormatVersion2 ignores it.
+	// views have it.
 	MinGeneration int64 `cbor:"MinGeneration,omitempty"`
 	// EpochsLostSince is the time from which the state may lack epochs. It is zero except from a restore or quorum
 	// recovery until enough record nodes have returned theirs. Only gateways' views have it.
@@ -81,7 +83,7 @@ type Hold struct {
 	CreatedAt clock.Time     `cbor:"CreatedAt"`
 	// Revision is that of the hold's creation. It is zero for a hold that a leader of the first release stored.
 	Revision int64 `cbor:"Revision,omitempty"`
-	// IsInline keeps the hold inside its camera's entry, where a control node of the first release can release it.
+	// IsInline marks a hold that was stored inside its camera's entry during an upgrade from 62b128f.
 	IsInline bool `cbor:"IsInline,omitempty"`
 	// IsPending is true until every node that stores the hold's video has fsynced Revision.
 	IsPending bool `cbor:"IsPending,omitempty"`

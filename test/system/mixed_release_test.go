@@ -1,8 +1,7 @@
 package system
 
 import (
-	"slices"
-	"strings"
+	"os"
 	"testing"
 	"time"
 
@@ -12,44 +11,50 @@ import (
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clitest"
-	"github.com/faircam/faircam/internal/testutil/mediatest"
+	"github.com/faircam/faircam/internal/testutil/launchertest"
 )
 
-func restartNode(t *testing.T, node *launcher.Node) {
+// previousRelease is the only one that can run beside this build.
+const previousRelease = "bb87e2b"
+
+func restartNode(t *testing.T, node *launcher.Node, executable string) {
 	node.Kill()
+	node.Command[0] = executable
 	require.NoError(t, node.Start())
-	require.NoError(t, node.WaitUntilReady(t.Context()))
 }
 
-func TestReleasedGatewayIsNamedAndKeepsLaterWritersFromRaisingTheFormat(t *testing.T) {
+func TestRollingUpgradeRaisesTheClusterVersionAndRefusesADowngrade(t *testing.T) {
 	t.Parallel()
-	executable := buildRelease(t, releaseCommits[0])
+	released := buildRelease(t, previousRelease)
 	started, admin := clitest.StartCluster(t, launcher.Options{
-		Nodes: launcher.NodeCounts{Control: 1, Capture: 1, Record: 3, Detect: 1, Gateway: 2}.BuildSpecs(),
+		Executable: released, Nodes: launcher.NodeCounts{Control: 1, Capture: 1, Record: 2, Detect: 1, Gateway: 1}.BuildSpecs(),
 	})
-	getStatus := func() api.Status { return clitest.RunJSON[api.Status](admin, "status") }
-	clitest.WaitUntil(t, "the formats are raised", func() bool {
-		return slices.ContainsFunc(getStatus().Nodes, func(node api.Node) bool { return node.EventMember })
-	})
-	released := started.GetNode("gateway-1")
-	released.Command = slices.DeleteFunc(released.Command, func(argument string) bool {
-		return strings.HasPrefix(argument, "--rtsp-listen")
-	})
-	released.Command[0] = executable
-	restartNode(t, released)
-	clitest.WaitUntil(t, "the released gateway is named", func() bool {
-		return slices.ContainsFunc(getStatus().Problems, func(problem api.Health) bool {
-			return problem.Kind == "node_outdated" && problem.Node == released.Name
-		})
-	})
-
-	// As in a rolling upgrade that ends with the gateways, every writer starts after the released gateway.
-	restartNode(t, started.ListNodes(cluster.RoleCapture)[0])
 	admin.AddCameras("Harbor")
-	admin.WaitForVideo(3 * time.Second)
-	video := readBody(t,
-		released.APIURL+api.BasePath+"/cameras/"+clitest.FirstCamera+"/video.mp4?start=2020-01-01T00:00:00Z&end="+
-			time.Now().Add(-time.Second).UTC().Format(time.RFC3339Nano), started.AdminToken)
-	frames, _ := mediatest.DecodeBytes(t, video)
-	require.NotEmpty(t, frames)
+	upgradeRole := func(role cluster.Role) {
+		for _, node := range started.ListNodes(role) {
+			restartNode(t, node, launchertest.GetExecutable(t))
+			require.NoError(t, node.WaitUntilReady(t.Context()))
+		}
+	}
+	for _, role := range []cluster.Role{cluster.RoleControl, cluster.RoleGateway, cluster.RoleRecord, cluster.RoleCapture} {
+		upgradeRole(role)
+	}
+	admin.RequireRecordingAndAlerts()
+	require.Contains(t, admin.Run("status"), "2; rises to 3 after the upgrade of 1 nodes: detect-0")
+	upgradeRole(cluster.RoleDetect)
+	clitest.WaitUntil(t, "the cluster version is raised", func() bool {
+		return clitest.RunJSON[api.Status](admin, "status").ClusterVersion == cluster.FormatVersion
+	})
+	admin.WaitForVideo(time.Second)
+
+	for _, downgrade := range [][2]string{
+		{"detect-0", "has format version 2 and the cluster has version 3"}, {"control-0", "upgrade this node"},
+	} {
+		node := started.GetNode(downgrade[0])
+		restartNode(t, node, released)
+		clitest.WaitUntil(t, node.Name+" exits", func() bool { return !node.IsRunning() })
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		require.Contains(t, string(log), downgrade[1])
+	}
 }

@@ -90,8 +90,8 @@ func (c *Client) PutCameras(ctx context.Context, puts []CameraPut, dryRun bool) 
 }
 
 // PutCamerasAtomically is PutCameras that stores nothing if a camera fails, and then marks each result IsNotApplied. That
-// is exact for camerasPerCall cameras. Further ones, and all under a leader of an earlier release, are checked just before,
-// so they fail separately only at a concurrent change.
+// is exact for camerasPerCall cameras. Further ones are checked just before, so they fail separately only at a concurrent
+// change.
 func (c *Client) PutCamerasAtomically(ctx context.Context, puts []CameraPut) ([]PutResult, error) {
 	checked, err := c.PutCameras(ctx, puts, true)
 	if err != nil || len(puts) == 0 || HasFailure(checked) {

@@ -24,7 +24,7 @@ var (
 	ErrNotOwner = &Error{Code: "not_owner", Message: "caller is not the camera's owner"}
 	// ErrRefused means that admission found a resource exhausted.
 	ErrRefused = &Error{Code: "refused", Message: "admission refused"}
-	// ErrDuplicate means that another running process has the caller's name.
+	// ErrDuplicate means that another running process has the caller's name, or that the caller is below the cluster version.
 	ErrDuplicate = &Error{Code: "duplicate", Message: "node name is in use"}
 	// ErrUnavailable means that no control leader answered. The call may or may not have taken effect.
 	ErrUnavailable = &Error{Code: "unavailable", Message: "no control leader is reachable"}

@@ -1,49 +1,37 @@
 package controlclient
 
-import (
-	"iter"
-	"maps"
-	"reflect"
+import "github.com/faircam/faircam/internal/cluster"
 
-	"github.com/faircam/faircam/internal/cluster"
-)
-
-// CheckFormatVersion refuses change, which needs version, if cluster.ListOutdatedNodes returns any of nodes.
-func CheckFormatVersion(nodes iter.Seq[cluster.Node], change string, version int, roles ...cluster.Role) *Error {
-	names := cluster.ListOutdatedNodes(nodes, version, roles...)
-	if len(names) == 0 {
-		return nil
-	}
-	return ErrConflict.WithMessage("%s needs format version %d, which node %q (1 of %d) is not known to have: finish the "+
-		"upgrade, or decommission that node", change, version, names[0], len(names))
+// HasClusterVersion reports whether the formats, fields and messages of version may be used. Once true, it stays true,
+// also across a restart without control and a restore.
+func (c *Client) HasClusterVersion(version int) bool {
+	return c.GetSettings().HasClusterVersion(version)
 }
 
-// CheckSiteFormat refuses to move an existing camera while a control node of the first release could record no former
-// site, or send the camera without it.
-func CheckSiteFormat(nodes iter.Seq[cluster.Node], stored, requested *cluster.CameraSpec) *Error {
-	if stored.Site == requested.Site {
-		return nil
-	}
-	return CheckFormatVersion(nodes, "a change of site", cluster.FormatVersion1, cluster.RoleControl)
-}
-
-// CheckSpecFormat refuses a new value in a field that a node of the first release would drop or ignore. A gateway must
-// call it, because such a node may be the leader.
-func (c *Client) CheckSpecFormat(stored, requested *cluster.CameraSpec) *Error {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	if err := CheckSiteFormat(maps.Values(c.view.nodes), stored, requested); err != nil && stored.MainURL != "" {
+// RequireClusterVersion returns an ErrConflict that names feature, unless the cluster has version.
+func (c *Client) RequireClusterVersion(version int, feature string) error {
+	if err := CheckClusterVersion(c.GetSettings(), version, feature); err != nil {
 		return err
 	}
-	var field string
-	switch {
-	case len(requested.ZoneSettings) > 0 && !reflect.DeepEqual(requested.ZoneSettings, stored.ZoneSettings):
-		field = "zone_settings"
-	case requested.Detection.MaxObjectArea != 0 && requested.Detection.MaxObjectArea != stored.Detection.MaxObjectArea:
-		field = "max_object_area"
-	default:
+	return nil
+}
+
+// CheckClusterVersion is RequireClusterVersion for settings.
+func CheckClusterVersion(settings cluster.Settings, version int, feature string) *Error {
+	if settings.HasClusterVersion(version) {
 		return nil
 	}
-	return CheckFormatVersion(maps.Values(c.view.nodes), field, cluster.FormatVersion1, cluster.RoleControl,
-		cluster.RoleCapture, cluster.RoleGateway)
+	return ErrConflict.WithMessage("%s needs cluster version %d and the cluster has %d: upgrade or decommission the nodes "+
+		"that `faircam status` names", feature, version, settings.GetClusterVersion())
+}
+
+// CheckFieldVersions refuses value if cluster.FindNewerField finds a field in it.
+func CheckFieldVersions(settings cluster.Settings, value any) *Error {
+	name, version := cluster.FindNewerField(value, settings.GetClusterVersion())
+	return CheckClusterVersion(settings, version, name)
+}
+
+// CheckSpecFormat is CheckFieldVersions for requested. A gateway must call it, because an older leader drops such a field.
+func (c *Client) CheckSpecFormat(_, requested *cluster.CameraSpec) *Error {
+	return CheckFieldVersions(c.GetSettings(), requested)
 }

@@ -8,28 +8,15 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-func TestFieldsThatTheFirstReleaseDropsWaitForTheUpgrade(t *testing.T) {
-	for field, spec := range map[string]cluster.CameraSpec{
-		"zone_settings":   {ZoneSettings: []cluster.ZoneSettings{{Name: "Track"}}},
-		"max_object_area": {Detection: cluster.DetectionOptions{MaxObjectArea: 0.5}},
-	} {
-		for _, role := range []cluster.Role{cluster.RoleControl, cluster.RoleCapture, cluster.RoleGateway} {
-			client := &Client{view: newView()}
-			client.view.nodes["node"] = cluster.Node{Name: "node", Role: role}
-			require.ErrorContains(t, client.CheckSpecFormat(&cluster.CameraSpec{}, &spec), field)
-			require.Nil(t, client.CheckSpecFormat(&spec, &spec))
-			client.view.nodes["node"] = cluster.Node{Name: "node", Role: role, FormatVersion: cluster.FormatVersion1}
-			require.Nil(t, client.CheckSpecFormat(&cluster.CameraSpec{}, &spec))
-		}
-	}
-}
-
-func TestChangeOfSiteWaitsForTheUpgradeOfTheControlNodes(t *testing.T) {
-	stored, moved := cluster.CameraSpec{MainURL: "url", Site: "east"}, cluster.CameraSpec{MainURL: "url", Site: "west"}
+func TestClusterVersionOfAViewNeverFalls(t *testing.T) {
 	client := &Client{view: newView()}
-	client.view.nodes["capture"] = cluster.Node{Name: "capture", Role: cluster.RoleCapture}
-	require.Nil(t, client.CheckSpecFormat(&stored, &moved))
-	client.view.nodes["control"] = cluster.Node{Name: "control", Role: cluster.RoleControl}
-	require.ErrorIs(t, client.CheckSpecFormat(&stored, &moved), ErrConflict)
-	require.Nil(t, client.CheckSpecFormat(&cluster.CameraSpec{}, &moved), "a new camera has no former site")
+	require.True(t, client.HasClusterVersion(cluster.MinFormatVersion))
+	err := client.RequireClusterVersion(cluster.FormatVersion3, "parity")
+	require.ErrorIs(t, err, ErrConflict)
+	require.ErrorContains(t, err, "parity needs cluster version 3 and the cluster has 2")
+
+	client.view.applyUpdate(&ViewUpdate{Settings: cluster.Settings{ClusterVersion: cluster.FormatVersion3}}, true)
+	require.NoError(t, client.RequireClusterVersion(cluster.FormatVersion3, "parity"))
+	client.view.applyUpdate(&ViewUpdate{Snapshot: true}, true) // a restored state that has yet to merge its backup
+	require.NoError(t, client.RequireClusterVersion(cluster.FormatVersion3, "parity"))
 }

@@ -37,7 +37,7 @@ func GetHeartbeatInterval(role cluster.Role) time.Duration {
 
 // Request is one linearizable operation. Exactly one operation field is set.
 type Request struct {
-	// ID is equal in the attempts of one administrative request. A leader before cluster.FormatVersion2 ignores it.
+	// ID is equal in the attempts of one administrative request.
 	ID string `cbor:"ID,omitempty"`
 	// The control node that receives the request sets the caller from its certificate.
 	Caller           string         `cbor:"Caller,omitempty"`
@@ -93,7 +93,7 @@ type Response struct {
 	IsMerged     bool             `cbor:"IsMerged,omitempty"`
 	AccessCopies AccessCopyCounts `cbor:"AccessCopies,omitzero"`
 	// ListedRevision answers FetchNodes. It is the revision of the latest change of the retention or of the listed cameras,
-	// holds and losses, some of which control makes without a gateway. An earlier release omits it.
+	// holds and losses, some of which control makes without a gateway.
 	ListedRevision int64 `cbor:"ListedRevision,omitempty"`
 }
 
@@ -106,14 +106,14 @@ type FetchCamerasRequest struct {
 type PutCamerasRequest struct {
 	Puts   []CameraPut `cbor:"Puts"`
 	DryRun bool        `cbor:"DryRun"`
-	// IsAtomic stores nothing if a dry run has a failure. A leader of an earlier release ignores it.
+	// IsAtomic stores nothing if a dry run has a failure.
 	IsAtomic bool `cbor:"IsAtomic,omitempty"`
 }
 
 // CameraRequest names a camera.
 type CameraRequest struct {
 	Camera string `cbor:"Camera"`
-	// Expected is like CameraPut.Expected. A leader before cluster.FormatVersion2 ignores it.
+	// Expected is like CameraPut.Expected.
 	Expected *CameraDeclaration `cbor:"Expected,omitempty"`
 }
 
@@ -159,7 +159,7 @@ type NodeStateRequest struct {
 	State cluster.NodeState `cbor:"State"`
 	// IsForced decommissions the node although the others lack the capacity for the admitted cameras.
 	IsForced bool `cbor:"IsForced,omitempty"`
-	// RequiresAlive refuses a request that would declare the node dead. A leader of an earlier release ignores it.
+	// RequiresAlive refuses a request that would declare the node dead.
 	RequiresAlive bool `cbor:"RequiresAlive,omitempty"`
 }
 
@@ -167,12 +167,14 @@ type NodeStateRequest struct {
 type RecoverRequest struct {
 	FromBackup bool  `cbor:"FromBackup"`
 	LostAfter  int64 `cbor:"LostAfter"` // from ViewUpdate
-	// Revision and Generation are those of the backup or view. They are zero before cluster.FormatVersion2.
+	// Revision and Generation are those of the backup or view.
 	Revision   int64 `cbor:"Revision,omitempty"`
 	Generation int64 `cbor:"Generation,omitempty"`
+	// ClusterVersion is that of the backup's or view's settings.
+	ClusterVersion int `cbor:"ClusterVersion,omitempty"`
 	// LeaderRevision is that of a backup's settings.
 	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
-	// Retention is that of a backup's settings. It is nil before cluster.FormatVersion2.
+	// Retention is that of a backup's settings.
 	Retention *time.Duration `cbor:"Retention,omitempty"`
 	// ParentGeneration and ParentRevision are those of a view's settings.
 	ParentGeneration int64 `cbor:"ParentGeneration,omitempty"`
@@ -230,10 +232,6 @@ type HeartbeatReply struct {
 
 // WatchRequest subscribes to the part of the control state that a node needs.
 type WatchRequest struct {
-	// AcceptsEpochDeltas allows ViewUpdate.RetainedEpochCounts.
-	AcceptsEpochDeltas bool `cbor:"AcceptsEpochDeltas,omitempty"`
-	// AcceptsHoldDeltas allows ViewUpdate.RetainedHoldCounts.
-	AcceptsHoldDeltas bool `cbor:"AcceptsHoldDeltas,omitempty"`
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 	// Revision is that of the caller's view. Cameras that have not changed since are sent by ID only, if the

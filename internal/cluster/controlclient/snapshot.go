@@ -161,7 +161,7 @@ func (c *Client) RestoreBackup(ctx context.Context, input io.Reader) error {
 	return c.uploadObjects(ctx, RecoverRequest{
 		FromBackup: true, Revision: file.View.Revision, Generation: file.View.Settings.Generation, Nodes: file.View.Nodes,
 		Documents: file.View.Documents, LeaderRevision: file.View.Settings.LeaderRevision,
-		Retention: &file.View.Settings.Retention,
+		Retention: &file.View.Settings.Retention, ClusterVersion: file.View.Settings.ClusterVersion,
 	}, file.View.Cameras)
 }
 

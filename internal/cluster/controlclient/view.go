@@ -55,6 +55,7 @@ func (v *view) isWatched() bool {
 func (v *view) applyUpdate(update *ViewUpdate, fromWatch bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	update.Settings.ClusterVersion = max(update.Settings.ClusterVersion, v.settings.ClusterVersion)
 	changes := Changes{
 		CameraIDs: v.applyCameras(update),
 		Nodes:     v.applyNodes(update),

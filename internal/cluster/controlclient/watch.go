@@ -66,7 +66,7 @@ func (c *Client) watchView(lifetime context.Context) {
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
-		Revision: *knownRevision, Generation: c.getGeneration(), AcceptsEpochDeltas: true, AcceptsHoldDeltas: true,
+		Revision: *knownRevision, Generation: c.getGeneration(),
 		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
 	},
 		func(update ViewUpdate) error {
@@ -101,13 +101,6 @@ func (c *Client) completeCameras(update *ViewUpdate) (err error) {
 	for _, camera := range update.Cameras {
 		epochCount, holdCount := update.RetainedEpochCounts[camera.ID], update.RetainedHoldCounts[camera.ID]
 		previous, _ := c.GetCamera(camera.ID)
-		// A control node of the first release sends neither LeaderRevision nor these fields, although the state keeps them.
-		if update.Settings.LeaderRevision == 0 && camera.AdmittedAt == previous.AdmittedAt {
-			keepIfEmpty(&camera.Losses, previous.Losses)
-			keepIfEmpty(&camera.ReleasedHolds, previous.ReleasedHolds)
-			keepIfEmpty(&camera.SiteHistory, previous.SiteHistory)
-			keepIfEmpty(&camera.MainURLChanges, previous.MainURLChanges)
-		}
 		if camera.Epochs, err = prependRetained(camera.ID, "epochs", previous.Epochs, epochCount, camera.Epochs); err != nil {
 			return err
 		}
@@ -116,12 +109,6 @@ func (c *Client) completeCameras(update *ViewUpdate) (err error) {
 		}
 	}
 	return nil
-}
-
-func keepIfEmpty[Item any](items *[]Item, previous []Item) {
-	if len(*items) == 0 {
-		*items = previous
-	}
 }
 
 // prependRetained returns the first count items of previous, followed by added.
@@ -148,6 +135,7 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 		LostAfter: lostAfter, Revision: snapshot.Revision, Generation: snapshot.Settings.Generation,
 		ParentGeneration: snapshot.Settings.ParentGeneration, ParentRevision: snapshot.Settings.ParentRevision,
 		HasAllDocuments: c.role == cluster.RoleGateway, Nodes: snapshot.Nodes, Documents: snapshot.Documents,
+		ClusterVersion: snapshot.Settings.ClusterVersion,
 	}
 	for _, camera := range snapshot.Cameras {
 		request.CameraIDs = append(request.CameraIDs, camera.ID)

@@ -7,9 +7,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// A leader of the first release drops the fields that it does not know when it rewrites a camera's entry, but leaves
-// entries with other prefixes alone. While a control node has that release, those fields therefore have a second entry.
-// Its key sorts before the camera's, so it is applied first.
+// While a control node of 62b128f was registered, bb87e2b kept the fields that such a leader drops in a second entry for each
+// camera. Its key sorts before the camera's, so it is applied first. This file migrates those entries.
 const addedFieldsPrefix = "added_fields/"
 
 // addedFields has the fields of cluster.Camera with the same names.
@@ -25,39 +24,23 @@ type addedFields struct {
 	InlineHolds []string `cbor:"InlineHolds,omitempty"`
 }
 
-// updateAddedFields adds the second entry of a stored or deleted camera to the open transaction.
-func (c *controller) updateAddedFields(id string) {
-	if camera := c.cameras[id]; camera != nil && !c.canControlNodesReadPages() {
-		fields := addedFields{
-			AdmittedAt: camera.AdmittedAt, Losses: camera.Losses, ReleasedHolds: camera.ReleasedHolds,
-			SiteHistory: camera.SiteHistory, MainURLChanges: camera.MainURLChanges, Disarms: camera.Disarms,
-		}
-		for _, hold := range camera.Holds {
-			if isInCameraEntry(hold) {
-				fields.InlineHolds = append(fields.InlineHolds, hold.ID)
-			}
-		}
-		c.markChanged(addedFieldsPrefix + id)
-		c.addedFields[id] = fields
-	} else if _, exists := c.addedFields[id]; exists {
+// deleteAddedFields accompanies each write of a camera's entry, which has all fields from then on.
+func (c *controller) deleteAddedFields(id string) {
+	if _, exists := c.addedFields[id]; exists {
 		c.markChanged(addedFieldsPrefix + id)
 		delete(c.addedFields, id)
 	}
 }
 
-// republishAddedFields gives a new revision to each camera that an earlier release has written, and to all when the last
-// such control node is gone, because views may have got them from it. That also deletes their second entries.
-func (c *controller) republishAddedFields() {
-	isUpgraded := c.canControlNodesReadPages()
+// migrateAddedFields gives the cameras with a second entry a new revision, because views may lack those fields.
+func (c *controller) migrateAddedFields() {
 	for id := range c.addedFields {
-		switch camera := c.cameras[id]; {
-		case len(c.changedKeys) >= maxBatchSize:
+		if len(c.changedKeys) >= maxBatchSize {
 			return
-		case camera == nil:
-			c.updateAddedFields(id)
-		case isUpgraded || camera.DeclaredRevision == 0:
+		} else if camera := c.cameras[id]; camera != nil {
 			c.storeCamera(*camera)
 		}
+		c.deleteAddedFields(id)
 	}
 }
 

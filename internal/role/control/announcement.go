@@ -31,7 +31,7 @@ func (s *server) announceLeader(ctx context.Context, replica *replica) {
 	var group sync.WaitGroup
 	for _, node := range recipients {
 		announcement := controlclient.LeaderAnnouncement{Recipient: node.Name, LeaderAddress: s.env.Config.Advertise}
-		// An error means that the node is still down, or of a release without the method.
+		// An error means that the node is still down.
 		group.Go(func() { _, _ = controlclient.AnnounceLeaderMethod.Call(ctx, client, node.Address, announcement) })
 	}
 	group.Wait()

@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -93,10 +92,8 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 	if err := checkCameraPrecondition(put, &camera); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
-	if notFound == nil {
-		if err := controlclient.CheckSiteFormat(maps.Values(c.nodes), &camera.Spec, &put.Spec); err != nil {
-			return controlclient.PutResult{Err: err}
-		}
+	if err := controlclient.CheckFieldVersions(c.header.Settings, &put.Spec); err != nil {
+		return controlclient.PutResult{Err: err}
 	}
 	result := controlclient.PutResult{Camera: &camera, Created: true}
 	switch {

@@ -71,7 +71,10 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	})
 	if lastRevision == 0 && (config.restoreGeneration != 0 || config.controlGeneration != 0) {
 		c.suspendCredentials(config.restoreGeneration)
+	} else if lastRevision == 0 {
+		c.header.Settings.ClusterVersion = cluster.FormatVersion
 	}
+	monitor.setClusterVersion(c.header.Settings.GetClusterVersion())
 	if c.header.Settings.LeaderRevision == 0 { // The previous leader wrote no access copies.
 		c.removeDocument(accessBaselineCopyID)
 	}
@@ -124,7 +127,7 @@ func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
 	c.updatePages(c.cameras[camera.ID], &camera)
 	c.replaceHolds(c.cameras[camera.ID], &camera)
 	c.cameras[camera.ID] = &camera
-	c.updateAddedFields(camera.ID)
+	c.deleteAddedFields(camera.ID)
 	return &camera
 }
 
@@ -141,7 +144,7 @@ func (c *controller) deleteCamera(id string) {
 	c.load.ReplaceCamera(c.cameras[id], nil)
 	c.updatePages(c.cameras[id], nil)
 	delete(c.cameras, id)
-	c.updateAddedFields(id)
+	c.deleteAddedFields(id)
 }
 
 func (c *controller) storeNode(node cluster.Node) {
@@ -171,11 +174,12 @@ func (c *controller) getLayout() *layout {
 
 // runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
 func (c *controller) runMaintenance() {
+	c.raiseClusterVersion()
 	c.updateEventGroup()
 	if !c.mayLackEpochs() { // The record nodes have also returned the access copies that the state may have lacked.
 		c.storeAccessBaseline()
 	}
-	c.republishAddedFields()
+	c.migrateAddedFields()
 	c.completeDecommissions()
 	c.maintainRetention()
 	c.deleteExpiredReceipts()

@@ -84,12 +84,6 @@ func (c *controller) getSpoolProgress(node cluster.Node) (progress controlclient
 	report := c.monitor.getHealth(node.Name).report
 	if report.Capture != nil {
 		progress.RemainingBytes = report.UnstoredBytes
-		if node.FormatVersion < cluster.FormatVersion2 { // It reports only its spool and its waits.
-			progress.RemainingBytes = report.Capture.SpoolBytes
-			report.Evacuated = !slices.ContainsFunc(report.Capture.Sessions, func(session cluster.SessionReport) bool {
-				return session.StorageWait > 0
-			})
-		}
 	}
 	if !report.Evacuated {
 		progress.WaitingFor = []string{node.Name}
@@ -98,8 +92,8 @@ func (c *controller) getSpoolProgress(node cluster.Node) (progress controlclient
 }
 
 // awaitsGatewayEvents reports whether a decommissioning gateway may have the only copy of an event. A running one must
-// deny that after it has learned of its decommission, unless its release cannot. For one that is down, the last report counts,
-// or without one the fact that an earlier leader has not removed it.
+// deny that after it has learned of its decommission. For one that is down, the last report counts, or
+// without one the fact that an earlier leader has not removed it.
 func (c *controller) awaitsGatewayEvents(node cluster.Node) bool {
 	health := c.monitor.getHealth(node.Name)
 	report := health.report.Gateway

@@ -27,7 +27,7 @@ func TestCaptureNodeIsRemovedOnlyOnceItsVideoIsStoredOrGivenUp(t *testing.T) {
 	} {
 		runHarness(t, 2, 2, 0, func(t *testing.T, h *harness) {
 			heartbeat := h.startNode("capture-0", cluster.RoleCapture)
-			heartbeat.Registration.FormatVersion, heartbeat.Report.UnstoredBytes = cluster.FormatVersion, 500
+			heartbeat.Report.Evacuated, heartbeat.Report.UnstoredBytes = false, 500
 			h.changeNodeState("capture-0", cluster.NodeDecommissioning)
 			h.advanceTime(time.Minute)
 			require.Equal(t, cluster.NodeDecommissioning, h.nodes["capture-0"].State, name)

@@ -65,18 +65,6 @@ func TestEpochsSpanDomainsExceptWhileOnlyOneIsUp(t *testing.T) {
 	})
 }
 
-func TestWriterOfTheFirstReleaseGetsAPlainEpoch(t *testing.T) {
-	runHarness(t, 1, 4, 1, func(t *testing.T, h *harness) {
-		h.registerRecordNodes(4, func(index int, node *cluster.Node) { node.Domain = fmt.Sprint("rack-", index%2) })
-		number, err := h.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0"})
-		require.Nil(t, err)
-		h.advanceTime(time.Minute)
-		epoch, _ := h.cameras["0"].GetLatestEpoch()
-		require.Equal(t, number, epoch.Number)
-		require.Nil(t, epoch.Domains)
-	})
-}
-
 func TestDecommissionThatOvercommitsNeedsForce(t *testing.T) {
 	runHarness(t, 2, 4, 98, func(t *testing.T, h *harness) {
 		h.registerRecordNodes(4, func(_ int, node *cluster.Node) { node.Capacity.NetworkBytesPerSecond = 50e6 })

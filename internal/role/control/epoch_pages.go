@@ -18,7 +18,7 @@ const (
 	pagePrefix    = "history/"
 	epochsPerPage = 32
 	pageDigits    = 8
-	// pagedFormatVersion marks a camera's entry that lacks its paged epochs, which the previous release must not read.
+	// pagedFormatVersion marks a camera's entry that lacks its paged epochs.
 	pagedFormatVersion = 2
 )
 
@@ -60,7 +60,7 @@ func getPage(camera *cluster.Camera, firstNumber uint32) []cluster.Epoch {
 func (c *controller) updatePages(previous, next *cluster.Camera) {
 	if next != nil {
 		next.PagedBefore = next.LastEpoch - next.LastEpoch%epochsPerPage
-		if countEpochsBefore(next.Epochs, next.PagedBefore) == 0 || !c.canControlNodesReadPages() {
+		if countEpochsBefore(next.Epochs, next.PagedBefore) == 0 {
 			next.PagedBefore = 0
 		}
 	}
@@ -74,12 +74,6 @@ func (c *controller) updatePages(previous, next *cluster.Camera) {
 			index = countEpochsBefore(camera.Epochs, firstNumber+epochsPerPage)
 		}
 	}
-}
-
-func (c *controller) canControlNodesReadPages() bool {
-	return !slices.ContainsFunc(c.getLayout().ListNodes(cluster.RoleControl), func(node cluster.Node) bool {
-		return node.FormatVersion == 0
-	})
 }
 
 // omitPagedEpochs returns the content of an object's own entry, and the version of its format.

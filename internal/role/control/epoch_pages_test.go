@@ -70,8 +70,7 @@ func TestPagedEpochsSurviveEveryKindOfChange(t *testing.T) {
 				camera.Epochs = slices.Delete(camera.Epochs, index, min(index+random.IntN(40), len(camera.Epochs)))
 			case choice < 192:
 				camera.LastEpoch += recoveryEpochGap
-			case choice < 199:
-				h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: min(random.IntN(3), 1)})
+			case choice < 199: // The camera is stored without a change.
 			default:
 				h.deleteCamera(id)
 				store.commit(t, h)
@@ -83,9 +82,6 @@ func TestPagedEpochsSurviveEveryKindOfChange(t *testing.T) {
 			h.storeCamera(camera)
 			if random.IntN(2) == 0 {
 				store.commit(t, h)
-				if control, exists := h.nodes["control-1"]; exists && control.FormatVersion == 0 {
-					require.EqualValues(t, formatVersion, store.values[cameraPrefix+id][0], "the previous release can read it")
-				}
 			}
 		}
 	})
@@ -94,7 +90,7 @@ func TestPagedEpochsSurviveEveryKindOfChange(t *testing.T) {
 func TestChangeOfOwnerCostsTheSameWithALongHistory(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		store, camera := entryStore{map[string][]byte{}, newState()}, cluster.Camera{ID: "a"}
-		gateway := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{AcceptsEpochDeltas: true})
+		gateway := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{})
 		var maxByteCounts [10]int
 		for index := range len(maxByteCounts) * epochsPerPage {
 			camera = *h.storeCamera(appendEpoch(camera))

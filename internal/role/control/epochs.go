@@ -42,7 +42,7 @@ func (c *controller) openEpoch(caller string, request *controlclient.OpenEpochRe
 		return 0, errRecordsUnmerged
 	}
 	var domains []byte
-	if request.Format != cluster.FormatUndeclared && !c.isOneDomainAllowed() {
+	if !c.isOneDomainAllowed() {
 		domains = c.getLayout().NumberDomains(nodeset)
 	}
 	camera.LastEpoch = max(camera.LastEpoch, c.epochGuard.floor) + 1

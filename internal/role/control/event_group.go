@@ -15,7 +15,7 @@ var eventGroupID = getDocumentID(&controlclient.Document{
 	Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey,
 })
 
-// updateEventGroup forms the event group once every node supports it, and then keeps its members current.
+// updateEventGroup forms the event group, and keeps its members current.
 func (c *controller) updateEventGroup() {
 	if c.header.isRestoring() {
 		return // A record node that has yet to return may have a newer group.
@@ -24,9 +24,6 @@ func (c *controller) updateEventGroup() {
 	var candidates []membership.Candidate
 	for _, node := range c.listNodes() {
 		isRunning := node.DownSince == 0 && node.State != cluster.NodeRemoved
-		if node.State != cluster.NodeRemoved && node.FormatVersion == 0 && current.Version == 0 {
-			return
-		}
 		if node.Role != cluster.RoleRecord {
 			continue
 		}

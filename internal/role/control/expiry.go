@@ -214,24 +214,10 @@ func (c *controller) listStayingReports() map[string]*cluster.RecordReport {
 func (c *controller) listUsage(reports map[string]*cluster.RecordReport,
 	start clock.Time) (buckets []cluster.UsageBucket) {
 	for _, report := range reports {
-		if report.StoredRevision == 0 && report.Usage == nil {
-			buckets = append(buckets, estimateUsage(report, c.clock.Now())...)
-		}
 		buckets = append(buckets, report.Usage...)
 	}
 	slices.SortFunc(buckets, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
 	return slices.DeleteFunc(buckets, func(bucket cluster.UsageBucket) bool { return bucket.End <= start })
-}
-
-// estimateUsage assumes a constant rate for a node whose version reports no Usage.
-func estimateUsage(report *cluster.RecordReport, now clock.Time) (buckets []cluster.UsageBucket) {
-	for index := clock.Time(1); index <= expiryStepCount && report.OldestVideo != 0; index++ {
-		buckets = append(buckets, cluster.UsageBucket{
-			End:   report.OldestVideo + (now-report.OldestVideo)/expiryStepCount*index,
-			Bytes: (report.UsedBytes - report.HeldBytes) / expiryStepCount,
-		})
-	}
-	return buckets
 }
 
 // computePermanentLimits returns the admission limits, without holds, as if the nodes that are down or draining had
@@ -278,6 +264,6 @@ func projectSettings(settings cluster.Settings, role cluster.Role) cluster.Setti
 	}
 	return cluster.Settings{
 		Retention: settings.Retention, LeaderRevision: settings.LeaderRevision, Generation: settings.Generation,
-		MayBeTrialRestore: settings.MayBeTrialRestore,
+		MayBeTrialRestore: settings.MayBeTrialRestore, ClusterVersion: settings.ClusterVersion,
 	}
 }

@@ -54,10 +54,12 @@ func (h *harness) electLeader(loaded state) {
 
 func (h *harness) startNode(name string, role cluster.Role) *controlclient.Heartbeat {
 	heartbeat := &controlclient.Heartbeat{
-		Name: name, Incarnation: time.Now().String(), Registration: &cluster.Node{Name: name, Role: role, Machine: name},
+		Name: name, Incarnation: time.Now().String(),
+		Registration: &cluster.Node{Name: name, Role: role, Machine: name, FormatVersion: cluster.FormatVersion},
 	}
 	if role == cluster.RoleCapture {
 		heartbeat.Report.Capture = &cluster.CaptureReport{CameraCount: 10, StreamingCount: 10}
+		heartbeat.Report.Evacuated = true // It has no unstored video.
 	}
 	h.running[name] = heartbeat
 	return heartbeat

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// Each hold with hasOwnEntry is an etcd entry of its own, so that a change of a camera does not rewrite its holds. The
-// camera's entry has instead one hold, with summaryHoldID, that covers them all. A version that ignores holdPrefix
-// therefore keeps the held video during an upgrade.
+// Each hold with hasOwnEntry is an etcd entry of its own, so that a change of a camera does not rewrite its holds.
+
+// summaryHoldID names the hold by which earlier releases covered those holds in the camera's entry. Decoding drops it.
 const summaryHoldID = "upgrade-in-progress"
 
 func getHoldKey(cameraID, holdID string) string { return holdPrefix + cameraID + "\x00" + holdID }
@@ -34,15 +33,8 @@ func (s *state) getCameraEntry(id string) (*cluster.Camera, bool) {
 	if !exists || !slices.ContainsFunc(camera.Holds, hasOwnEntry) {
 		return camera, exists
 	}
-	summary := cluster.Hold{ID: summaryHoldID, Interval: clock.Interval{Start: clock.MaxTime}}
-	for _, hold := range camera.Holds {
-		if hasOwnEntry(hold) {
-			summary.Interval.Start = min(summary.Interval.Start, hold.Interval.Start)
-			summary.Interval.End = max(summary.Interval.End, hold.Interval.End)
-		}
-	}
 	entry := *camera
-	entry.Holds = append(slices.DeleteFunc(slices.Clone(camera.Holds), hasOwnEntry), summary)
+	entry.Holds = slices.DeleteFunc(slices.Clone(camera.Holds), hasOwnEntry)
 	return &entry, true
 }
 

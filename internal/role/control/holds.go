@@ -134,7 +134,7 @@ func (c *controller) putHold(request *controlclient.HoldRequest) *controlclient.
 	}
 	hold.CreatedAt = cmp.Or(hold.CreatedAt, c.clock.Now())
 	hold.Revision, hold.IsPending, hold.Stored = c.markChanged(headerKey), true, clock.Interval{}
-	hold.IsEmpty, hold.IsInline = false, !c.canControlNodesReadPages()
+	hold.IsEmpty, hold.IsInline = false, false
 	camera.Holds[len(camera.Holds)-1] = hold
 	c.deletion.requestedCameras[camera.ID] = true
 	c.storeCamera(camera)

@@ -52,6 +52,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
 	}
 	l.monitor.timekeeping.isStateLoading = true
+	l.monitor.setClusterVersion(replica.getSettings().GetClusterVersion())
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {

@@ -123,9 +123,8 @@ func (c *controller) finishRecovery() {
 func (c *controller) listAwaitedRecordNodes() (mergedCount int, awaited []string) {
 	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
 		health := c.monitor.getHealth(node.Name)
-		// A node of the first release keeps no record, and a new node stores the leader's without a merge.
-		hasNothingToMerge := health.registration != nil && (health.registration.FormatVersion < cluster.FormatVersion1 ||
-			health.report.Record == nil || c.hasCurrentRecord(node.Name))
+		// A new node stores the leader's record without a merge.
+		hasNothingToMerge := health.registration != nil && (health.report.Record == nil || c.hasCurrentRecord(node.Name))
 		if c.epochGuard.mergedNodes[node.Name] || hasNothingToMerge {
 			mergedCount++
 		} else if node.DownSince == 0 || c.header.IsRecoveryUnmerged && !node.IsDeclaredDead() {

@@ -81,6 +81,7 @@ type monitor struct {
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
 	firstHeartbeatDue time.Time
 	timekeeping       timekeeping
+	versionGate       versionGate
 	// diskMeasurementStart is when the record nodes were last asked to measure their disks.
 	diskMeasurementStart time.Time
 }
@@ -92,6 +93,7 @@ func newMonitor(leaderName, leaderMachine string, clusterClock *clock.Clock, log
 		nodes:         map[string]*nodeHealth{},
 		inactiveNodes: map[string]bool{},
 		inboundLinks:  newInboundLinks(),
+		versionGate:   versionGate{clusterVersion: cluster.MinFormatVersion, refusals: map[string]versionRefusal{}},
 		checkedAt:     time.Now(), resumedAt: time.Now(),
 	}
 	if clusterClock.IsSynchronized() {
@@ -201,6 +203,9 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 				"the cluster has the limit of %d node names: reuse the name of a removed node", controlclient.MaxNodeCount),
 		}
 	}
+	if err := m.versionGate.checkRegistration(heartbeat.Name, heartbeat.Registration); err != nil {
+		return controlclient.HeartbeatReply{Err: err}
+	}
 	if err := health.checkDuplicate(heartbeat); err != nil {
 		return controlclient.HeartbeatReply{Err: err}
 	}
@@ -208,7 +213,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 		health = m.registerNode(heartbeat)
 	}
 	reply := controlclient.HeartbeatReply{IsLeader: heartbeat.Name == m.leaderName}
-	reply.NeedsRegistration = health == nil || health.incarnation != heartbeat.Incarnation
+	reply.NeedsRegistration = health == nil || health.registration == nil || health.incarnation != heartbeat.Incarnation
 	if reply.NeedsRegistration {
 		return reply
 	}

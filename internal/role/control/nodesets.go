@@ -81,7 +81,7 @@ func (c *controller) needsPlainEpoch(camera *cluster.Camera, epoch *cluster.Epoc
 // needsSpanningEpoch reports whether the epoch accepts two copies in one failure domain, although its writer
 // can avoid that.
 func (c *controller) needsSpanningEpoch(epoch *cluster.Epoch) bool {
-	return epoch.Format != cluster.FormatUndeclared && c.getLayout().AllowsQuorumInOneDomain(epoch)
+	return c.getLayout().AllowsQuorumInOneDomain(epoch)
 }
 
 // nodesetRating counts the usable machines of a nodeset, those among its first two members, and their failure

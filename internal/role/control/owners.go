@@ -79,7 +79,7 @@ func applyAssignment(camera *cluster.Camera, assignment planner.Assignment) bool
 }
 
 // isWriterHealthy reports whether the owner of camera's latest epoch is running, and has not lost the camera through a
-// fault of its own. A leader of the previous release leaves LastMove zero.
+// fault of its own.
 func (c *controller) isWriterHealthy(camera *cluster.Camera) bool {
 	epoch, _ := camera.GetLatestEpoch()
 	writer, exists := c.nodes[epoch.Owner]

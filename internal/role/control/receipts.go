@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	// A node before cluster.FormatVersion2 ignores the entries with receiptPrefix, and leaves them in place.
 	receiptPrefix = "receipt/"
 	// responseLifetime is longer than the command line takes to try several silent gateways.
 	responseLifetime = 5 * time.Minute

@@ -34,6 +34,7 @@ func isPlaceholder(camera *cluster.Camera) bool {
 // mergeRecord takes from a record node what the state lacks. Each node calls it before it obeys a new leader. Holds
 // are always merged. The rest is merged only from a lost revision, since the state may have dropped it on purpose.
 func (c *controller) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
+	c.adoptClusterVersion(record.Settings.ClusterVersion)
 	lostAfter, isLost := c.findLostRange(record)
 	if isLost && record.Settings.Generation == c.header.Settings.Generation {
 		c.noteRollback(lostAfter)

@@ -58,6 +58,10 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	if isRestore := request.FromBackup && isAdministrator; !isRestore && !isRecent {
 		return nil
 	}
+	if err := checkRecoveredVersion(request.ClusterVersion); err != nil {
+		return err
+	}
+	c.adoptClusterVersion(request.ClusterVersion)
 	isComplete := isAdministrator && (request.HasAllDocuments || request.FromBackup && c.header.isRestoring())
 	knownRevision := c.advanceMergedCopy(request, isComplete)
 	if request.FromBackup && isAdministrator {

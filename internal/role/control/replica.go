@@ -57,6 +57,12 @@ func (r *replica) getNode(name string) cluster.Node {
 	return r.state.nodes[name]
 }
 
+func (r *replica) getSettings() cluster.Settings {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.header.Settings
+}
+
 // listControlAddresses returns the addresses of the control nodes that are removed, or of those that are not.
 func (r *replica) listControlAddresses(areRemoved bool) (addresses []string) {
 	r.mutex.RLock()

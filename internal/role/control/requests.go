@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -22,7 +21,9 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 		c.deletion.storedRevisions[request.Caller] = request.StoredRevision
 		c.confirmHolds()
 	case request.MergeRecord != nil && role == cluster.RoleRecord:
-		response.IsMerged = c.mergeRecord(request.Caller, request.MergeRecord)
+		if response.Err = checkRecoveredVersion(request.MergeRecord.Settings.ClusterVersion); response.Err == nil {
+			response.IsMerged = c.mergeRecord(request.Caller, request.MergeRecord)
+		}
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):
 		response.Err = c.recoverObjects(request.Recover, isAdministrator)
 	default:
@@ -95,7 +96,7 @@ func (c *controller) executeEpochChange(request *controlclient.Request,
 
 func (c *controller) executeAdministration(request *controlclient.Request,
 	response *controlclient.Response) (matched bool) {
-	switch response.Err = cmp.Or(c.checkRequestFormat(request), c.checkRequestPrecondition(request)); {
+	switch response.Err = c.checkRequestPrecondition(request); {
 	case response.Err != nil:
 	case request.PutCameras != nil:
 		response.PutResults = c.putCameras(request.PutCameras)

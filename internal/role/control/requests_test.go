@@ -57,44 +57,6 @@ func TestLeaderEvaluatesThePreconditionOfARemovalOrDisarm(t *testing.T) {
 	})
 }
 
-func TestRetentionIsNotSetWhileAControlNodeWouldRevertIt(t *testing.T) {
-	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
-		request := controlclient.Request{Retention: &controlclient.RetentionRequest{Set: new(time.Hour)}}
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl})
-		require.ErrorContains(t, h.administer(request).Err, "control-1")
-		require.Zero(t, h.header.Settings.Retention)
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: cluster.FormatVersion1})
-		require.Nil(t, h.administer(request).Err)
-	})
-}
-
-func TestHoldIsInItsCameraEntryWhileAControlNodeIgnoresOtherEntries(t *testing.T) {
-	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl})
-		hold := cluster.Hold{ID: "hold", Interval: clock.Interval{Start: 1, End: 2}}
-		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: hold}))
-		entry, _ := h.getCameraEntry("0")
-		require.Equal(t, hold.ID, entry.Holds[0].ID)
-		require.NotContains(t, h.changedKeys, getHoldKey("0", hold.ID))
-	})
-}
-
-func TestEventGroupWaitsForAnOutdatedNodeThatIsDown(t *testing.T) {
-	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
-		h.storeNode(cluster.Node{Name: "gateway", Role: cluster.RoleGateway, State: cluster.NodeActive, DownSince: 1})
-		for _, name := range []string{"a", "b", "c"} {
-			heartbeat := h.startNode(name, cluster.RoleRecord)
-			heartbeat.Registration.FormatVersion = cluster.FormatVersion
-			heartbeat.Report.Record = &cluster.RecordReport{Events: &cluster.EventStoreReport{IsUsable: true}}
-		}
-		h.advanceTime(stablePeriod)
-		require.NotContains(t, h.documents, eventGroupID)
-		h.changeNodeState("gateway", cluster.NodeRemoved)
-		h.advanceTime(stablePeriod)
-		require.Contains(t, h.documents, eventGroupID)
-	})
-}
-
 func TestListedRevisionAdvancesOnlyWithWhatGatewaysList(t *testing.T) {
 	runHarness(t, 2, 2, 1, func(t *testing.T, h *harness) {
 		requireAdvance := func(expected bool, change func(*cluster.Camera)) {

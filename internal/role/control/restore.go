@@ -128,9 +128,8 @@ func (c *controller) countAccessCopies(revision int64) (counts controlclient.Acc
 			continue
 		}
 		counts.RecordNodeCount++
-		// A release that reports no Version keeps no copies, so addMergedNode never counts it.
 		report := c.monitor.getHealth(node.Name).report
-		if report.Record == nil || report.Version != "" && report.Record.StoredRevision < revision {
+		if report.Record == nil || report.Record.StoredRevision < revision {
 			counts.OutdatedNodeCount++
 		}
 	}

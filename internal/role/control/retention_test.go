@@ -25,17 +25,14 @@ func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient
 func TestWatchSendsEachHoldOnce(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		store := entryStore{map[string][]byte{}, newState()}
-		current := newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{AcceptsHoldDeltas: true})
-		released := newWatcher("gateway-1", cluster.RoleGateway, controlclient.WatchRequest{})
+		gateway := newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{})
 		for index := range 20 {
 			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), ""))
 			store.commit(t, h)
-			for gateway, retainedCount := range map[*watcher]int{current: index, released: 0} {
-				gateway.changedKeys[cameraPrefix+"0"] = struct{}{}
-				update := gateway.buildUpdate(&store.follower, h.getLayout().Topology, nil)
-				require.Equal(t, h.cameras["0"].Holds[retainedCount:], update.Cameras[0].Holds)
-				require.Equal(t, retainedCount, update.RetainedHoldCounts["0"])
-			}
+			gateway.changedKeys[cameraPrefix+"0"] = struct{}{}
+			update := gateway.buildUpdate(&store.follower, h.getLayout().Topology, nil)
+			require.Equal(t, h.cameras["0"].Holds[index:], update.Cameras[0].Holds)
+			require.Equal(t, index, update.RetainedHoldCounts["0"])
 		}
 	})
 }
@@ -53,10 +50,9 @@ func TestReasonsOfAllHoldsAreLimited(t *testing.T) {
 	})
 }
 
-func TestEachHoldIsWrittenOnceAndAnOlderVersionStillKeepsItsVideo(t *testing.T) {
+func TestEachHoldIsWrittenOnce(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		stored, writtenBytes := newState(), 0
-		var cameraEntry []byte
 		for index := range controlclient.MaxHoldsPerCamera {
 			time.Sleep(time.Millisecond)
 			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), strings.Repeat("x", 1000)))
@@ -65,19 +61,11 @@ func TestEachHoldIsWrittenOnceAndAnOlderVersionStillKeepsItsVideo(t *testing.T) 
 			for _, entry := range entries {
 				require.NoError(t, stored.applyEntry(entry))
 				writtenBytes += len(entry.Value)
-				if entry.Key == cameraPrefix+"0" {
-					cameraEntry = entry.Value
-				}
 			}
 		}
 		require.Less(t, writtenBytes, controlclient.MaxHoldsPerCamera*3000)
 		holds := h.cameras["0"].Holds
 		require.ElementsMatch(t, holds, stored.cameras["0"].Holds)
-
-		seenByOlderVersion, err := decodeValue[cluster.Camera](cameraEntry)
-		require.NoError(t, err)
-		require.Equal(t, clock.Interval{Start: holds[0].Interval.Start, End: holds[len(holds)-1].Interval.End},
-			seenByOlderVersion.Holds[0].Interval)
 	})
 }
 

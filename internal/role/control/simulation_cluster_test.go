@@ -212,7 +212,7 @@ func (s *simulation) exchangeHeartbeats() {
 	}
 	monitor.recordHeartbeat(&controlclient.Heartbeat{
 		Name: simulatedWriter, Incarnation: "1", Time: getTrueTime().Add(s.wallSkew),
-		Registration: &cluster.Node{Name: simulatedWriter, Machine: simulatedWriter, Role: cluster.RoleCapture},
+		Registration: &cluster.Node{Name: simulatedWriter, Machine: simulatedWriter, Role: cluster.RoleCapture, FormatVersion: cluster.FormatVersion},
 	})
 	monitor.steerClock(time.Now())
 	s.leader.reconcileNodes()

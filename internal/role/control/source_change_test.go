@@ -8,7 +8,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
 func TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource(t *testing.T) {
@@ -34,17 +33,4 @@ func TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource(t *testing.T) {
 				camera.FindFormerSourceEnd(getSiteChangeTime(camera), func(string) bool { return true }), name)
 		})
 	}
-}
-
-func TestChangeOfSiteIsRefusedWhileAControlNodeHasTheFirstRelease(t *testing.T) {
-	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl})
-		moved := cluster.CameraSpec{BitrateMbps: 4, Site: "west"}
-		results := h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: "0", Spec: moved}}})
-		require.ErrorIs(t, results[0].Err, controlclient.ErrConflict)
-		require.Empty(t, h.cameras["0"].Spec.Site)
-		h.putCamera("new", moved)
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: cluster.FormatVersion1})
-		h.putCamera("0", moved)
-	})
 }

@@ -15,7 +15,7 @@ func markStaleRepairReports(status *controlclient.Status) {
 		}
 	}
 	for index := range status.Nodes {
-		// An earlier release reports no RoundStartedAt.
+		// RoundStartedAt is zero before the first round.
 		if node := &status.Nodes[index]; node.Alive && node.Report.Record != nil {
 			if report := *node.Report.Record; report.Repair.RoundStartedAt != 0 && report.Repair.RoundStartedAt < latestLoss {
 				report.Repair.PendingBytes, node.Report.Record = max(report.Repair.PendingBytes, 1), &report

@@ -64,7 +64,7 @@ func runWithSkewedLeader(t *testing.T, test func(*monitor)) {
 
 func buildClockHeartbeat(name string, isSynchronized bool) *controlclient.Heartbeat {
 	return &controlclient.Heartbeat{
-		Name: name, Registration: &cluster.Node{Machine: name}, Time: clock.FromStd(time.Now()), Synchronized: isSynchronized,
+		Name: name, Registration: &cluster.Node{Machine: name, FormatVersion: cluster.FormatVersion}, Time: clock.FromStd(time.Now()), Synchronized: isSynchronized,
 	}
 }
 

@@ -14,7 +14,8 @@ import (
 	"github.com/faircam/faircam/internal/role/control/consensus"
 )
 
-// An etcd key is a prefix and an object's ID. A value is formatVersion and the object in CBOR.
+// An etcd key is a prefix and an object's ID. A value is a format version and the object in CBOR. The header's is the
+// cluster version from cluster.FormatVersion3 on, so an older control node stops before it could lead and drop fields.
 const (
 	formatVersion = 1
 
@@ -133,12 +134,15 @@ func (s *state) encodeEntry(key string) (consensus.Entry, error) {
 	case receiptPrefix:
 		object, exists = s.receipts[key]
 	case addedFieldsPrefix:
-		object, exists = s.addedFields[id]
+		exists = false
 	}
 	if !exists {
 		return consensus.Entry{Key: key}, nil
 	}
 	object, version := omitPagedEpochs(object)
+	if key == headerKey {
+		version = byte(max(formatVersion, s.header.Settings.ClusterVersion))
+	}
 	encoded, err := cbor.Marshal(object)
 	return consensus.Entry{Key: key, Value: append([]byte{version}, encoded...)}, err
 }
@@ -184,8 +188,8 @@ func storeValue[Object any](objects map[string]Object, id string, value []byte) 
 }
 
 func decodeValue[Object any](value []byte) (object Object, err error) {
-	if len(value) == 0 || value[0] != formatVersion && value[0] != pagedFormatVersion {
-		return object, fmt.Errorf("its format version is above %d: upgrade this node", pagedFormatVersion)
+	if len(value) == 0 || value[0] == 0 || value[0] > cluster.FormatVersion {
+		return object, fmt.Errorf("its format version is above %d: upgrade this node", cluster.FormatVersion)
 	}
 	err = controlclient.Decoder.Unmarshal(value[1:], &object)
 	return object, err

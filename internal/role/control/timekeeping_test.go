@@ -28,7 +28,7 @@ func TestColdClusterIgnoresAnyOneWallClock(t *testing.T) {
 				for index := range 3 {
 					name := fmt.Sprint(index)
 					reply := monitor.recordHeartbeat(&controlclient.Heartbeat{
-						Name: name, Registration: &cluster.Node{Machine: name}, Time: now.Add(skews[index]),
+						Name: name, Registration: &cluster.Node{Machine: name, FormatVersion: cluster.FormatVersion}, Time: now.Add(skews[index]),
 					})
 					assert.Contains(t, []clock.Time{0, now}, reply.Time)
 				}

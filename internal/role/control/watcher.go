@@ -24,7 +24,7 @@ type watcher struct {
 	referencedNodes map[string]struct{}        // by the cameras sent so far
 	sentNodes       map[string]int64           // revisions by name
 	sentEpochs      map[string][]cluster.Epoch // by camera; nil if each update has whole cameras
-	sentHolds       map[string][]cluster.Hold  // like sentEpochs
+	sentHolds       map[string][]cluster.Hold  // by camera
 	sentSubset      controlclient.Subset
 	sentSettings    cluster.Settings
 	sentTopology    *placement.Topology
@@ -35,13 +35,11 @@ func newWatcher(name string, role cluster.Role, request controlclient.WatchReque
 		name: name, role: role, knownRevision: request.Revision, knownLeader: request.LeaderRevision,
 		knownGeneration: request.ViewGeneration, wake: make(chan struct{}, 1),
 		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
+		sentHolds: map[string][]cluster.Hold{},
 	}
 	// A record node gets only its own few epochs of each camera.
-	if request.AcceptsEpochDeltas && role != cluster.RoleRecord {
+	if role != cluster.RoleRecord {
 		w.sentEpochs = map[string][]cluster.Epoch{}
-	}
-	if request.AcceptsHoldDeltas {
-		w.sentHolds = map[string][]cluster.Hold{}
 	}
 	return w
 }
@@ -171,7 +169,7 @@ func (w *watcher) omitSentEpochs(update *controlclient.ViewUpdate, camera *clust
 func (w *watcher) omitSentHolds(update *controlclient.ViewUpdate, camera *cluster.Camera) *cluster.Camera {
 	count := countEqualHolds(w.sentHolds[camera.ID], camera.Holds)
 	delete(w.sentHolds, camera.ID)
-	if w.sentHolds != nil && len(camera.Holds) > 0 {
+	if len(camera.Holds) > 0 {
 		w.sentHolds[camera.ID] = camera.Holds
 	}
 	if count == 0 {

@@ -85,8 +85,6 @@ type Lane struct {
 	sceneCopy     sceneCopyState
 	blindCause    cluster.BlindCause // as of the last picture
 
-	settingsChecksum uint32 // see cluster.LaneStatus
-
 	analyzedCount  uint64
 	skipCounts     map[string]uint64 // includes detector.NotSampled
 	newestAnalyzed clock.Time
@@ -174,7 +172,7 @@ func (l *Lane) Update(camera cluster.Camera) {
 	if !reflect.DeepEqual(previous, next) { // It can accept another view.
 		l.sceneCopy.copiedAt = time.Time{}
 	}
-	l.camera, l.settingsChecksum = camera, next.ComputeAnalysisChecksum()
+	l.camera = camera
 	if l.pool != nil {
 		l.pool.configureFlow(camera)
 	}

@@ -115,7 +115,7 @@ func (l *Lane) GetStatus() cluster.LaneStatus {
 		FramesReceived: l.receivedCount.Load(), FramesNotSampled: l.skipCounts[detector.NotSampled],
 		FramesAnalyzed: l.analyzedCount,
 		Stages:         append(stages, stage), BlindCause: l.getBlindCause(), DisarmedUntil: l.camera.DisarmedUntil,
-		SettingsChecksum: l.settingsChecksum,
+		DeclaredRevision: l.camera.DeclaredRevision,
 	}
 	status.Healthy = status.Message == ""
 	for _, count := range stage.Skips {

@@ -31,7 +31,7 @@ func TestLaneThatHasMissedAnArmingOrNewZonesIsUnhealthy(t *testing.T) {
 		captureapi.GetCameraStatus.Handle(capture.Server, rpc.FromGateway,
 			func(context.Context, captureapi.StatusRequest) ([]cluster.CameraStatus, error) {
 				return []cluster.CameraStatus{{Camera: testCamera.ID, Analysis: cluster.LaneStatus{
-					Healthy: true, DisarmedUntil: disarmedUntil, SettingsChecksum: testCamera.Spec.ComputeAnalysisChecksum(),
+					Healthy: true, DisarmedUntil: disarmedUntil, DeclaredRevision: 1,
 				}}}, nil
 			})
 		cameras, camera := NewCameras(downOwnerView{}, gateway.Clock, gateway.Client), testCamera
@@ -42,7 +42,7 @@ func TestLaneThatHasMissedAnArmingOrNewZonesIsUnhealthy(t *testing.T) {
 		require.Equal(t, api.AnalysisUnhealthy, getState())
 		time.Sleep(2 * time.Minute)
 		require.Equal(t, api.AnalysisHealthy, getState(), "the disarm has ended for the lane too")
-		camera.Spec.Zones = []cluster.Zone{{{0, 0}, {1, 0}, {1, 1}}}
+		camera.Spec.Zones, camera.DeclaredRevision = []cluster.Zone{{{0, 0}, {1, 0}, {1, 1}}}, 2
 		require.Equal(t, api.AnalysisUnhealthy, getState())
 	})
 }

@@ -130,14 +130,14 @@ func (c *Cameras) collectStatuses(ctx context.Context, cameras []*cluster.Camera
 // markOutdatedLane makes the lane of an owner that is cut off from control unhealthy, if it has missed an arming or new settings.
 func (c *Camera) markOutdatedLane(now clock.Time) {
 	lane := &c.Status.Analysis
-	isOutdated := lane.SettingsChecksum != 0 && lane.SettingsChecksum != c.Spec.ComputeAnalysisChecksum()
+	isOutdated := lane.DeclaredRevision != 0 && lane.DeclaredRevision < c.DeclaredRevision
 	for zone, until := range lane.DisarmedUntil {
 		isOutdated = isOutdated || until > now && c.DisarmedUntil[zone] <= now
 	}
 	if lane.Healthy && isOutdated {
 		c.Status = new(*c.Status)
 		c.Status.Analysis.Healthy, c.Status.Analysis.Message = false, fmt.Sprintf("capture node %s cannot reach control, and has "+
-			"missed an arming or a change of the zones or the detector: reconnect it, or start another capture node", c.Owner)
+			"missed an arming or a change of the camera: reconnect it, or start another capture node", c.Owner)
 	}
 }
 

@@ -17,6 +17,8 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 		Nodes:       make([]api.Node, len(report.Nodes)),
 		SamplingFPS: cluster.ComputeSamplingRate(report.SamplingShare, cluster.PriorityNormal),
 		Storage:     api.Storage{RetentionSeconds: report.Settings.Retention.Seconds()},
+
+		ClusterVersion: report.Settings.GetClusterVersion(),
 	}
 	status.Storage.UnacknowledgedLossSeconds = map[string]float64{}
 	for cause, duration := range report.Retention.LostDurations {
@@ -29,7 +31,7 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 			Name: reported.Node.Name, Role: string(reported.Node.Role), Machine: reported.Node.Machine,
 			FailureDomain: reported.Node.Domain, Address: reported.Node.Address, EventMember: reported.IsEventMember,
 			State: string(reported.Node.State), Alive: reported.Alive, Version: reported.Report.Version,
-			CameraCount: reported.CameraCount,
+			CameraCount: reported.CameraCount, FormatVersion: reported.Node.FormatVersion,
 		}
 		if progress := reported.Decommission; progress != nil {
 			node.Decommission = &api.Decommission{

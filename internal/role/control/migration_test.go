@@ -122,58 +122,37 @@ func TestRestoreOfAClusterOfTheFirstReleaseKeepsTheUsersOfItsBackupAndViews(t *t
 	})
 }
 
-// firstReleaseCamera has the fields of cluster.Camera that a leader of the first release decodes and encodes.
-type firstReleaseCamera struct {
-	ID, Spec, Revision, AdmittedAt, RemovedAt, Removals, Owner, Standby, NextStandby cbor.RawMessage
-	Epochs, LastEpoch, ExpiredBefore, Holds, DisarmedUntil                           cbor.RawMessage
-}
-
-// rewriteCamera stores camera "0" as a leader of the first release does after change.
-func (s *entryStore) rewriteCamera(t *testing.T, change func(*firstReleaseCamera)) *cluster.Camera {
-	const key = cameraPrefix + "0"
-	require.EqualValues(t, formatVersion, s.values[key][0], "the first release can read the entry")
-	decoded, err := decodeValue[firstReleaseCamera](s.values[key])
-	require.NoError(t, err)
-	change(&decoded)
-	encoded, err := cbor.Marshal(decoded)
-	require.NoError(t, err)
-	s.values[key] = append([]byte{formatVersion}, encoded...)
-	require.NoError(t, s.follower.applyEntry(consensus.Entry{Key: key, Value: s.values[key]}))
-	loaded := newState()
-	for _, key := range slices.Sorted(maps.Keys(s.values)) {
-		require.NoError(t, loaded.applyEntry(consensus.Entry{Key: key, Value: s.values[key]}))
-	}
-	require.Equal(t, s.follower.cameras["0"], loaded.cameras["0"])
-	return loaded.cameras["0"]
-}
-
-func TestLossesAndReleasedHoldsSurviveALeaderOfTheFirstRelease(t *testing.T) {
-	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: 0})
-		camera, interval := *h.cameras["0"], clock.Interval{Start: 1, End: 2}
-		camera.Holds = []cluster.Hold{{ID: "hold", Interval: interval}, {ID: "other", Interval: interval}}
-		camera.Losses = []cluster.Loss{{Interval: interval, Cause: cluster.CauseDataLost}}
-		camera.SiteHistory = camera.ExtendSiteHistory("south", h.clock.Now())
-		h.storeCamera(camera)
-		require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "0", Hold: camera.Holds[0]}))
+func TestAddedFieldsOfAnUnfinishedUpgradeAreMigrated(t *testing.T) {
+	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
+		interval := clock.Interval{Start: 1, End: 2}
+		losses := []cluster.Loss{{Interval: interval, Cause: cluster.CauseDataLost}}
 		store := entryStore{map[string][]byte{}, newState()}
-		store.commit(t, h)
-
-		rewritten := store.rewriteCamera(t, func(*firstReleaseCamera) {})
-		require.Equal(t, camera.Spec, rewritten.Spec)
-		require.Equal(t, camera.Losses, rewritten.Losses)
-		require.Equal(t, camera.SiteHistory, rewritten.SiteHistory)
-		require.Equal(t, []string{"hold"}, rewritten.ReleasedHolds)
-		rewritten = store.rewriteCamera(t, func(entry *firstReleaseCamera) { entry.Holds = nil })
-		require.Equal(t, []string{"hold", "other"}, rewritten.ReleasedHolds)
-		rewritten = store.rewriteCamera(t, func(entry *firstReleaseCamera) { entry.AdmittedAt = cbor.RawMessage{1} })
-		require.Empty(t, rewritten.Losses, "it is another camera with the same ID")
-
-		h.storeNode(cluster.Node{Name: "control-1", Role: cluster.RoleControl, FormatVersion: cluster.FormatVersion})
-		revision := h.cameras["0"].Revision
+		for key, object := range map[string]any{
+			addedFieldsPrefix + "0": addedFields{AdmittedAt: 1, Losses: losses, InlineHolds: []string{"released", "kept"}},
+			cameraPrefix + "0": cluster.Camera{ID: "0", AdmittedAt: 1, Revision: 1, Holds: []cluster.Hold{
+				{ID: "kept", Interval: interval}, {ID: summaryHoldID, Interval: interval},
+			}},
+			addedFieldsPrefix + "reused":  addedFields{AdmittedAt: 1, Losses: losses},
+			cameraPrefix + "reused":       cluster.Camera{ID: "reused", AdmittedAt: 2, Revision: 1},
+			addedFieldsPrefix + "deleted": addedFields{AdmittedAt: 1},
+		} {
+			encoded, err := cbor.Marshal(object)
+			require.NoError(t, err)
+			store.values[key] = append([]byte{formatVersion}, encoded...)
+		}
+		for _, key := range slices.Sorted(maps.Keys(store.values)) {
+			require.NoError(t, store.follower.applyEntry(consensus.Entry{Key: key, Value: store.values[key]}))
+		}
+		h.electLeader(store.follower.clone())
 		h.runMaintenance()
 		store.commit(t, h)
-		require.Greater(t, h.cameras["0"].Revision, revision, "a view may have the camera from the old node")
-		require.NotContains(t, store.values, addedFieldsPrefix+"0")
+
+		camera := store.follower.cameras["0"]
+		require.Equal(t, losses, camera.Losses)
+		require.Equal(t, []string{"released"}, camera.ReleasedHolds)
+		require.Equal(t, []cluster.Hold{{ID: "kept", Interval: interval}}, camera.Holds)
+		require.Greater(t, camera.Revision, int64(1), "a view may lack the added fields")
+		require.Empty(t, store.follower.cameras["reused"].Losses)
+		require.Empty(t, store.follower.addedFields)
 	})
 }
