@@ -58,7 +58,7 @@ type library struct {
 	allocateFrame   func() *frame
 	setLogLevel     func(level int32)
 	describeError   func(code int32, buffer *byte, size uintptr) int32
-	getScaler       func(previous uintptr, sourceWidth, sourceHeight, sourceFormat, width, height, format, flags int32,
+	createScaler    func(sourceWidth, sourceHeight, sourceFormat, width, height, format, flags int32,
 		sourceFilter, filter, parameters uintptr) uintptr
 	freeScaler func(scaler uintptr)
 
@@ -103,7 +103,7 @@ func loadLibrary() (*library, error) {
 			"av_strerror": &l.describeError, "avcodec_send_packet": &l.sendPacket,
 			"avcodec_receive_frame": &l.receiveFrame, "av_frame_unref": &l.unreferenceFrame,
 		},
-		swscale: {"sws_getCachedContext": &l.getScaler, "sws_freeContext": &l.freeScaler, "sws_scale": &l.scale},
+		swscale: {"sws_getContext": &l.createScaler, "sws_freeContext": &l.freeScaler, "sws_scale": &l.scale},
 	} {
 		for name, function := range functions {
 			address, err := purego.Dlsym(handle, name)

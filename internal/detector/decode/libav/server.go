@@ -25,6 +25,13 @@ const (
 type decoder struct {
 	codec           media.Codec
 	context, scaler uintptr
+	conversion      conversion // of scaler
+}
+
+// conversion identifies a scaler. sws_getCachedContext cannot do that for full-range video, whose format it rewrites.
+type conversion struct {
+	sourceWidth, sourceHeight, sourceFormat int32
+	size                                    image.Point
 }
 
 type server struct {
@@ -37,12 +44,18 @@ type server struct {
 
 // Serve answers decode.Request until the node closes the socket.
 func Serve() error {
-	loaded, err := loadLibrary()
-	s := &server{library: loaded, decoders: map[uint64]*decoder{}}
-	if err == nil {
-		s.packet, s.frame = s.allocatePacket(), s.allocateFrame()
-	}
+	s, err := newServer()
 	return companion.Serve(s.decodeFrames, err)
+}
+
+func newServer() (*server, error) {
+	loaded, err := loadLibrary()
+	if err != nil {
+		return nil, err
+	}
+	return &server{
+		library: loaded, packet: loaded.allocatePacket(), frame: loaded.allocateFrame(), decoders: map[uint64]*decoder{},
+	}, nil
 }
 
 func (s *server) closeDecoder(id uint64) {
@@ -126,8 +139,11 @@ func (s *server) receivePicture(active *decoder) bool {
 // scalePicture converts s.frame to detector.Picture.Data.
 func (s *server) scalePicture(active *decoder, size image.Point) ([]byte, error) {
 	source := s.frame
-	active.scaler = s.getScaler(active.scaler, source.width, source.height, source.format, int32(size.X), int32(size.Y),
-		pixelFormatYUV420P, scaleArea, 0, 0, 0)
+	if required := (conversion{source.width, source.height, source.format, size}); required != active.conversion {
+		s.freeScaler(active.scaler)
+		active.conversion, active.scaler = required, s.createScaler(source.width, source.height, source.format,
+			int32(size.X), int32(size.Y), pixelFormatYUV420P, scaleArea, 0, 0, 0)
+	}
 	if active.scaler == 0 {
 		return nil, fmt.Errorf("libswscale cannot scale %dx%d pixels of format %d", source.width, source.height,
 			source.format)
