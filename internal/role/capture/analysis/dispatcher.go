@@ -85,6 +85,7 @@ type Dispatcher struct {
 	polledAt        time.Time                 // the latest timer tick
 	lastRequestID   uint64
 	detectNodeCount int
+	cpuShortage     float64 // 1 minus the argument of SetCPUHeadroom
 }
 
 // NewDispatcher starts a dispatcher.

@@ -197,7 +197,7 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 			latencies = append(latencies, connection.latency)
 		}
 	}
-	if len(latencies) == 0 {
+	if len(latencies) == 0 || p.dispatcher.cpuShortage == 1 {
 		return maxFrameTimeout, usableCount
 	}
 	slices.Sort(latencies)

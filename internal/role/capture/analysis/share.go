@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -32,6 +33,14 @@ func divideShare(share float64, lanes laneCounts) samplingShares {
 	established := cluster.FitSamplingShare(lanes.established, totalFPS-floorFPS)
 	remainingFPS := totalFPS - cluster.SumSamplingRates(lanes.established, established)
 	return samplingShares{established, cluster.FitSamplingShare(lanes.resumed, remainingFPS)}
+}
+
+// SetCPUHeadroom scales the analysis above the guaranteed rate. At 1, the default, lanes sample as usual. Below 1 backlogs
+// and silent lanes pause. At 0 every lane samples at the floor, and no frame is resent before maxFrameTimeout.
+func (d *Dispatcher) SetCPUHeadroom(fraction float64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.cpuShortage = 1 - min(max(fraction, 0), 1)
 }
 
 // The methods below run under the dispatcher's mutex.
@@ -73,6 +82,10 @@ func (p *pool) updateShare(share float64, now time.Time) {
 	}
 	if now.Sub(p.saturatedAt) >= saturationHoldTime {
 		share = cluster.MaxSamplingFPS
+	}
+	if shortage := p.dispatcher.cpuShortage; shortage > 0 {
+		share, p.saturatedAt = cmp.Or(min(share, cluster.MaxSamplingFPS), cluster.MaxSamplingFPS), now
+		share -= shortage * (share - cluster.MinSamplingShare)
 	}
 	lanes := p.countLanes(now)
 	p.isOverloaded, p.shares = share < cluster.MaxSamplingFPS, divideShare(share, lanes)

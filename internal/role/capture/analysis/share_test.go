@@ -2,10 +2,12 @@ package analysis
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
 
 func TestResumedLanesYieldToEstablishedOnes(t *testing.T) {
@@ -32,4 +34,23 @@ func TestLaneIsResumedOnlyAfterAnOutage(t *testing.T) {
 	lane.offerFrame(minOutage, emptyPicture)
 	require.True(t, lane.isResumed(lane.emittedAt))
 	require.False(t, lane.isResumed(lane.emittedAt.Add(resumedPeriod)))
+}
+
+func TestCPUHeadroomScalesTheSamplingRate(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		for headroom, expectedCount := range map[float64]int{1: 100, 0.5: 52, 0: 22} {
+			lane := openBurstLane(cluster.CameraSpec{Detector: cluster.DetectorSynthetic})
+			lane.dispatcher.SetCPUHeadroom(headroom)
+			for range 100 {
+				lane.dispatcher.mutex.Lock()
+				lane.pool.updateShare(0, time.Now())
+				lane.dispatcher.mutex.Unlock()
+				lane.offerFrames(".")
+				lane.answerRequests(t)
+				time.Sleep(slotDuration)
+			}
+			require.InDelta(t, expectedCount, len(lane.requestedAt), 2, "headroom %g", headroom)
+			require.InDelta(t, 100-len(lane.requestedAt), lane.skipCounts[skipOverload], 1)
+		}
+	})
 }
