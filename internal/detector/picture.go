@@ -78,11 +78,10 @@ func (p Picture) Encode(size image.Point) *bufferpool.Buffer {
 	return buffer
 }
 
-// ParsePicture decodes an analysis frame: the result of Picture.Encode, which the picture aliases, or
-// the JPEG that the first release sends.
+// ParsePicture decodes an analysis frame: the result of Picture.Encode, which the picture aliases.
 func ParsePicture(data []byte) (Picture, error) {
 	if len(data) < pictureHeaderSize || string(data[:len(pictureMagic)]) != pictureMagic {
-		return decodeJPEG(data)
+		return Picture{}, fmt.Errorf("analysis frame of %d bytes is not a YUV picture", len(data))
 	}
 	sizes := binary.BigEndian.Uint32(data[len(pictureMagic):])
 	picture := Picture{image.Pt(int(sizes>>16), int(sizes&0xffff)), data[pictureHeaderSize:]}
@@ -94,29 +93,6 @@ func ParsePicture(data []byte) (Picture, error) {
 
 func isValidSize(size image.Point) bool {
 	return min(size.X, size.Y) > 0 && max(size.X, size.Y) <= PictureLength && (size.X|size.Y)%2 == 0
-}
-
-func decodeJPEG(data []byte) (Picture, error) {
-	invalid := fmt.Errorf("analysis frame of %d bytes is neither a YUV picture nor a 4:2:0 JPEG", len(data))
-	config, err := jpeg.DecodeConfig(bytes.NewReader(data))
-	if err != nil || !isValidSize(image.Pt(config.Width, config.Height)) {
-		return Picture{}, invalid
-	}
-	decoded, _ := jpeg.Decode(bytes.NewReader(data))
-	source, isColor := decoded.(*image.YCbCr)
-	if !isColor || source.SubsampleRatio != image.YCbCrSubsampleRatio420 {
-		return Picture{}, invalid
-	}
-	picture := NewPicture(source.Rect.Size())
-	sources, strides := [3][]byte{source.Y, source.Cb, source.Cr}, [3]int{source.YStride, source.CStride, source.CStride}
-	for planeIndex, plane := range picture.GetPlanes() {
-		center, extent := getVideoRange(planeIndex)
-		for index := range plane.Data {
-			value := int(sources[planeIndex][index/plane.Size.X*strides[planeIndex]+index%plane.Size.X])
-			plane.Data[index] = byte((value-128)*extent/255 + center)
-		}
-	}
-	return picture, nil
 }
 
 // getVideoRange returns the video-range value that corresponds to 128 in JPEG's full range, and the

@@ -49,7 +49,7 @@ type Reply struct {
 	WorkerCount int    `cbor:"4,keyasint"`
 	// Saturated means that recent batches were mostly full, or that their frames waited for others.
 	Saturated bool `cbor:"5,keyasint,omitempty"`
-	// PictureBounds is a PictureDetector's width and height. The first release sends none, and takes only JPEG.
+	// PictureBounds is a PictureDetector's width and height.
 	PictureBounds [2]int `cbor:"6,keyasint,omitzero"`
 }
 

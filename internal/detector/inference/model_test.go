@@ -1,11 +1,13 @@
 package inference
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"image"
+	"image/jpeg"
 	"io"
 	"math"
 	"net/http"
@@ -266,9 +268,9 @@ func TestModelThatDecodesGetsJPEG(t *testing.T) {
 		input: Tensor{Name: "file", Datatype: DatatypeBytes, Shape: []int{-1, 1}}, outputs: tensorFlowResult,
 	}
 	require.Len(t, server.start(t, Layout{}).Detect(t.Context(), []detector.Input{makeRedInput()})[0].Detections, 1)
-	picture, err := detector.ParsePicture(server.requests[0].binaryData[4:])
+	picture, err := jpeg.Decode(bytes.NewReader(server.requests[0].binaryData[4:]))
 	require.NoError(t, err)
-	require.InDelta(t, 240, picture.GetPlanes()[2].Data[0], 2)
+	require.InDelta(t, 255, picture.(*image.YCbCr).Cr[0], 2)
 }
 
 func TestFailureIsNeverAnEmptyResult(t *testing.T) {

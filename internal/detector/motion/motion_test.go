@@ -164,17 +164,6 @@ func TestOnScreenClockCountsOnlyWithZones(t *testing.T) {
 	}
 }
 
-func TestMaskOfFirstRelease(t *testing.T) {
-	mask := append([]byte{maskVersion}, make([]byte, maskWidth*maskHeight/8)...)
-	for y := 54; y < 72; y++ {
-		mask[1+(y*maskWidth+80)/8] = 0xff
-	}
-	results := MaskDetector{}.Detect(t.Context(), []detector.Input{{Data: mask, Zones: []cluster.Zone{lowerHalf}}, {}})
-	require.Len(t, results[0].Detections, 1)
-	require.InDeltaSlice(t, []float64{0.5, 0.6, 0.05, 0.2}, results[0].Detections[0].Box[:], 1e-9)
-	require.ErrorContains(t, results[1].Err, "not a version 1 motion mask")
-}
-
 func FuzzAnalyze(f *testing.F) {
 	f.Add([]byte{16, 235, 128, 7, 200}, uint8(0))
 	f.Fuzz(func(t *testing.T, pattern []byte, height uint8) {

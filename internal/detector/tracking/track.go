@@ -87,9 +87,7 @@ func (t *Track) canReappearAt(captureTime clock.Time, box detector.Box) bool {
 func (t *Track) computeCost(previousTime, captureTime clock.Time, sighting *Sighting) (cost float64, isPossible bool) {
 	last, next := t.Detection.Box, sighting.Box
 	size, nextSize := getSize(last), getSize(next)
-	// A detect node of 62b128f names no object.
-	isOtherKind := t.Detection.Object != sighting.Object && t.Detection.Object != "" && sighting.Object != ""
-	if isOtherKind || t.isOversized && !t.canBeRemainder(captureTime, next) {
+	if t.Detection.Object != sighting.Object || t.isOversized && !t.canBeRemainder(captureTime, next) {
 		return 0, false
 	}
 	// A wrong match with a reported track suppresses an alert, so it needs more evidence.

@@ -166,13 +166,3 @@ func TestRunnerEntersAtTheLowestSamplingRate(t *testing.T) {
 	}
 	require.Equal(t, 1, entryCount)
 }
-
-func TestObjectWithoutANameContinuesANamedOne(t *testing.T) {
-	tracker, entryCount := NewTracker(Config{}), 0
-	for slot, object := range []string{"", "person", "", "person", "person", "", "", "", "person", "person", "person"} {
-		sighting := sightingsByCharacter['a']
-		sighting.Object = object
-		entryCount += len(tracker.ObserveFrame(getSlotTime(slot), []Sighting{sighting}))
-	}
-	require.Equal(t, 1, entryCount)
-}

@@ -6,7 +6,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/inference"
-	"github.com/faircam/faircam/internal/detector/motion"
 )
 
 // DetectorConfig holds the flags of individual detectors.
@@ -27,7 +26,6 @@ func newDetectors(ctx context.Context, config DetectorConfig, workerCount int) (
 	}
 	return map[cluster.Detector]detector.Detector{
 		cluster.DetectorSynthetic: config.Synthetic,
-		cluster.DetectorMotion:    motion.MaskDetector{},
 		cluster.DetectorInference: modelDetector,
 	}, nil
 }

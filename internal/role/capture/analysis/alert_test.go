@@ -114,7 +114,6 @@ func TestPictureIsConvertedForEachDetectNode(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, converted.Size)
 		require.InDelta(t, 40, converted.Data[expected.Y*7/10*expected.X+expected.X/2], 2)
-		require.Equal(t, bounds == [2]int{}, bytes.HasPrefix(data.Bytes, []byte{0xff, 0xd8}), "the first release takes JPEG")
 	}
 }
 

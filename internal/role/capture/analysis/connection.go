@@ -158,9 +158,9 @@ func (r *request) convertFrame() *bufferpool.Buffer {
 	}
 	defer r.frame.data.Release()
 	picture, _ := detector.ParsePicture(r.frame.data.Bytes) // Picture.Encode has made it.
-	bounds := image.Pt(min(r.pictureBounds[0], picture.Size.X), min(r.pictureBounds[1], picture.Size.Y))
-	if bounds.X <= 0 || bounds.Y <= 0 {
-		return bufferpool.Copy(picture.EncodeJPEG())
+	bounds := picture.Size
+	if min(r.pictureBounds[0], r.pictureBounds[1]) > 0 {
+		bounds = image.Pt(min(r.pictureBounds[0], bounds.X), min(r.pictureBounds[1], bounds.Y))
 	}
 	return picture.Encode(detector.FitSize(picture.Size, bounds))
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -46,31 +45,4 @@ func TestPersonWhoLeavesAfterAMoveRaisesNoAlert(t *testing.T) {
 	t.Parallel()
 	owner, _ := openOccupiedLane(t)
 	require.False(t, owner.openSuccessor(false).isDepartureAlerted())
-}
-
-// An owner of an earlier release stores its alert and hands over its report, but has no scene and keeps no copy. Its
-// lane runs in another cluster, so that only those two reach the successor's.
-func TestPersonWhoLeavesAfterAMoveFromAnEarlierReleaseRaisesNoAlert(t *testing.T) {
-	t.Parallel()
-	owner, ownerAlert := openOccupiedLane(t)
-	owner.Close()
-	owner.dispatcher.mutex.Lock()
-	report := owner.dispatcher.closedReports[owner.camera.ID]
-	owner.dispatcher.mutex.Unlock()
-
-	c := newTestCluster(t, 0)
-	earlier := c.startDispatcher("owner")
-	c.UpdateNode("owner", func(node *cluster.Node) { node.FormatVersion = 0 })
-	earlier.mutex.Lock()
-	earlier.closedReports[owner.camera.ID] = report
-	earlier.mutex.Unlock()
-	earlier.publisher.Publish(ownerAlert)
-	c.waitForEvents(cluster.EventAlert, 1)
-
-	camera := owner.camera
-	camera.Owner, camera.LastMove = "successor", cluster.Move{From: "owner", Time: 1}
-	successor := c.openCamera(c.startDispatcher("successor"), camera)
-	successor.captureTime = owner.captureTime
-	isAlerted := successor.isDepartureAlerted()
-	knownbug.ExpectFailure(t, "move-between-releases", func(t knownbug.T) { require.False(t, isAlerted) })
 }

@@ -178,11 +178,9 @@ func (l *Lane) addKnownAlerts(alerts []reportedAlert) {
 	}
 }
 
-// hasLaterClaim reports whether the node name, which sent report, has owned the camera after this one. The first
-// release has no terms.
+// hasLaterClaim reports whether the node name, which sent report, has owned the camera after this one.
 func (l *Lane) hasLaterClaim(name string, report alertReport) bool {
-	return report.HasClaim && (report.Term > l.alerts.term ||
-		name == l.camera.Owner && (report.Term == 0 || report.Term == l.alerts.term))
+	return report.HasClaim && (report.Term > l.alerts.term || name == l.camera.Owner && report.Term == l.alerts.term)
 }
 
 // applyPoll takes the report in a poll by the node name.

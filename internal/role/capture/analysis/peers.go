@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
@@ -103,19 +100,5 @@ func (d *Dispatcher) sendPoll(name string, poll alertPoll) (map[string]alertRepo
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, pollTimeout)
 	defer cancel()
-	reports, err := exchangeAlertReports.Call(ctx, d.config.Client, peer.Address, poll)
-	if err == nil || peer.FormatVersion != 0 {
-		return reports, err
-	}
-	// A node of the first release reports only its progress, and only while it publishes.
-	statuses, err := captureapi.GetCameraStatus.Call(ctx, d.config.Client, peer.Address,
-		captureapi.StatusRequest{Cameras: slices.Collect(maps.Keys(poll.Reports))})
-	reports = map[string]alertReport{}
-	for _, camera := range statuses {
-		progress := camera.Analysis.NewestAnalyzed
-		reports[camera.Camera] = alertReport{
-			IsPublisher: true, HasClaim: true, Progress: progress, Published: clock.Interval{End: progress},
-		}
-	}
-	return reports, err
+	return exchangeAlertReports.Call(ctx, d.config.Client, peer.Address, poll)
 }

@@ -14,7 +14,6 @@ import (
 // report under a key of its own and without a node, so each camera has one.
 
 const (
-	// sceneCopyInterval is below eventlog.StayRetention, which older members apply instead of sceneCopyRetention.
 	sceneCopyInterval  = 30 * time.Second
 	sceneCopyRetention = time.Hour
 	// maxSceneCopyCount bounds the copies that a node sends in one second.

@@ -17,7 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
-// getSavedScene answers with the camera's copy in the node's sceneFile. Release 050efbe lacks it.
+// getSavedScene answers with the camera's copy in the node's sceneFile.
 const getSavedScene rpc.Method[string, scene] = "analysis.v1/GetSavedScene"
 
 const (

@@ -161,7 +161,6 @@ func TestOtherOwnerFindsStillPersonAfterRestartOfAllNodes(t *testing.T) {
 	})
 }
 
-// Nodes of earlier releases have no handler for getSavedScene.
 func TestAlertDoesNotWaitForTheSavedSceneOfAPredecessor(t *testing.T) {
 	t.Parallel()
 	for _, hasBlockingHandler := range []bool{false, true} {
