@@ -7,8 +7,11 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/lab/checker"
 	"github.com/faircam/faircam/internal/lab/emulation"
 	"github.com/faircam/faircam/internal/lab/scenario"
@@ -22,7 +25,7 @@ func getConsoleMachineName(index int) string { return fmt.Sprintf("consoles-%d",
 // needsNetwork reports whether the run must give each machine of its local cluster a link of its own.
 func (c *Command) needsNetwork(plan *scenario.Plan) bool {
 	return !c.isAttached() && (c.CongestionControl != "" ||
-		slices.ContainsFunc(plan.Steps, func(step scenario.Step) bool { return step.Fault.IsLinkFault() }))
+		slices.ContainsFunc(plan.Steps, func(step scenario.Step) bool { return step.Fault.IsLinkFault() || step.Silent }))
 }
 
 // connectConsoles creates the console machines. Their playbacks use the last gateways, one each, so that
@@ -74,6 +77,32 @@ func (t *timeline) performMachineFault(ctx context.Context, step scenario.Step, 
 		err = errors.Join(err, <-failures)
 	}
 	return err
+}
+
+// disconnectMachines silences the machines of a silent step's nodes, and returns a function that reconnects them.
+func (t *timeline) disconnectMachines(step scenario.Step, nodes []*launcher.Node) (reconnect func() error, err error) {
+	// A record node drops its unsynced writes on a call from this process, so that path stays open.
+	openAddresses := map[*emulation.Machine][]string{}
+	for _, member := range nodes {
+		if !step.Silent {
+			break
+		}
+		machine := t.cluster.network.GetMachine(member.Machine)
+		addresses := openAddresses[machine]
+		if step.Fault == scenario.PowerLoss && member.Role == cluster.RoleRecord {
+			addresses = append(addresses, member.Address)
+		}
+		openAddresses[machine] = addresses
+	}
+	applyToMachines := func(apply func(*emulation.Machine) error) error {
+		var group errgroup.Group
+		for machine := range openAddresses {
+			group.Go(func() error { return apply(machine) })
+		}
+		return group.Wait()
+	}
+	return func() error { return applyToMachines((*emulation.Machine).Reconnect) },
+		applyToMachines(func(machine *emulation.Machine) error { return machine.Disconnect(openAddresses[machine]) })
 }
 
 // impairLink applies a link fault until ctx ends.

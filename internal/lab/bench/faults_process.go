@@ -28,13 +28,18 @@ func (t *timeline) performProcessFault(ctx context.Context, step scenario.Step, 
 			return fmt.Errorf("node %s is not running", target.Name)
 		}
 	}
+	reconnect, err := t.disconnectMachines(step, nodes)
+	if err != nil {
+		return err
+	}
 	switch step.Fault {
 	case scenario.Pause:
-		return applyToNodes(nodes, func(target *launcher.Node) error {
-			err := target.Signal(syscall.SIGSTOP)
-			t.schedule.sleepUntil(ctx, step.End())
-			return errors.Join(err, target.Signal(syscall.SIGCONT))
-		})
+		signalNodes := func(signal syscall.Signal) error {
+			return applyToNodes(nodes, func(target *launcher.Node) error { return target.Signal(signal) })
+		}
+		err := signalNodes(syscall.SIGSTOP)
+		t.schedule.sleepUntil(ctx, step.End())
+		return errors.Join(err, reconnect(), signalNodes(syscall.SIGCONT))
 	case scenario.RollingRestart:
 		for index, target := range nodes {
 			t.schedule.sleepUntil(ctx, step.At+step.Duration*time.Duration(index)/time.Duration(len(nodes)))
@@ -50,6 +55,7 @@ func (t *timeline) performProcessFault(ctx context.Context, step scenario.Step, 
 	}
 	stopError := applyToNodes(nodes, func(target *launcher.Node) error { return t.stopNode(ctx, step.Fault, target) })
 	t.schedule.sleepUntil(ctx, step.End())
+	stopError = errors.Join(stopError, reconnect())
 	restartedAt := time.Now()
 	restartError := applyToNodes(nodes, func(target *launcher.Node) error { return restartNode(ctx, target) })
 	t.addMeasure(step, "restart_ms", checker.ConvertToMilliseconds(time.Since(restartedAt)))

@@ -78,7 +78,10 @@ func (t *timeline) performSteps(ctx context.Context) {
 	var group, randomGroup sync.WaitGroup
 	for index, step := range t.plan.Steps {
 		fault := &t.faults[index]
-		*fault = checker.Fault{Name: step.Name, Type: step.Fault, Interval: checker.Interval{Start: step.At, End: step.End()}}
+		*fault = checker.Fault{
+			Name: step.Name, Type: step.Fault, Interval: checker.Interval{Start: step.At, End: step.End()},
+			ExemptsNoCamera: step.ExemptsNoCamera,
+		}
 		preparationStart := step.At - preparationTime
 		if step.External && !t.cluster.isLocal {
 			preparationStart -= step.Tolerance + probeInterval // so that an early fault is noticed

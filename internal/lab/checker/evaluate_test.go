@@ -213,6 +213,10 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 			r.observations.Consumers[1].Deliveries[0].ReceivedAt = 34 * time.Second
 		}, nil},
 		{"slow owner", failOver(scenario.LimitLink, ownerNode, 14, cluster.CauseCaptureFailover), nil},
+		{"slow owner without an allowance", func(r *testRun) {
+			failOver(scenario.LimitCPU, ownerNode, 14, cluster.CauseCaptureFailover)(r)
+			r.Faults[0].ExemptsNoCamera = true
+		}, []Kind{FramesLost}},
 		{
 			"slow owner blames the camera", failOver(scenario.LimitCPU, ownerNode, 14, cluster.CauseCameraUnreachable),
 			[]Kind{WrongGapCause},

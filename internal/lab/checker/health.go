@@ -49,6 +49,8 @@ type Fault struct {
 	Interval
 	Name string
 	Type scenario.Fault
+	// ExemptsNoCamera is the field of scenario.Entry.
+	ExemptsNoCamera bool
 	// Tolerance is how much earlier or later an external fault may have happened.
 	Tolerance time.Duration
 	// ObservedStart is when a node of an external fault stopped answering, or nil.

@@ -10,7 +10,9 @@ import (
 const evacuationTime = 3 * time.Second
 
 // isSlowdown reports whether the fault leaves a machine too little CPU or bandwidth.
-func (f *Fault) isSlowdown() bool { return f.Type.Category() == scenario.CategoryMachine }
+func (f *Fault) isSlowdown() bool {
+	return f.Type.Category() == scenario.CategoryMachine && !f.ExemptsNoCamera
+}
 
 // measureSlowMachine adds the recording lag of the cameras that a slow machine owned, which the other
 // measures omit. The earlier video was captured before evacuationTime had passed, and the later after.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -141,6 +142,35 @@ func (m *Machine) SetImpairment(name string, impairment Impairment) error {
 		buildRateCommand(inside, "eth0", total.Outbound.Mbps),
 		buildLossCommand(inside, "eth0", total.Inbound.LossShare),
 		buildLossCommand("", m.namespace, total.Outbound.LossShare))
+}
+
+// Disconnect drops every packet of the machine's link, except between RouterHost and the TCP ports of openAddresses.
+// The sockets of a process that ends meanwhile are discarded within a second, with the data that they had not sent.
+func (m *Machine) Disconnect(openAddresses []string) error {
+	var inbound, outbound string
+	for _, address := range openAddresses {
+		_, port, err := net.SplitHostPort(address)
+		if err != nil {
+			return err
+		}
+		inbound += fmt.Sprintf("ip saddr %s tcp dport %s accept; ", RouterHost, port)
+		outbound += fmt.Sprintf("ip daddr %s tcp sport %s accept; ", RouterHost, port)
+	}
+	return m.runInside(1, fmt.Sprintf(`table ip disconnected {
+chain inbound { type filter hook prerouting priority -1; %siifname eth0 drop; }
+chain outbound { type filter hook postrouting priority -1; %soifname eth0 drop; }
+}`, inbound, outbound))
+}
+
+// Reconnect undoes Disconnect.
+func (m *Machine) Reconnect() error { return m.runInside(0, "delete table ip disconnected") }
+
+// runInside runs nftCommand and sets tcp_orphan_retries, for which zero selects the kernel's default.
+func (m *Machine) runInside(orphanRetryCount int, nftCommand string) error {
+	inside := strings.Join(m.GetCommandPrefix(), " ")
+	return runScript(
+		fmt.Sprintf("%s nft '%s'", inside, nftCommand),
+		fmt.Sprintf("%s sh -c 'echo %d > /proc/sys/net/ipv4/tcp_orphan_retries'", inside, orphanRetryCount))
 }
 
 func buildRateCommand(prefix, device string, mbps int) string {

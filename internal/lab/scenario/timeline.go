@@ -17,6 +17,12 @@ type Entry struct {
 	Nodes    NodeSelector   `yaml:"nodes"`
 	// Consoles applies a link fault to the first console machine instead of Nodes.
 	Consoles bool `yaml:"consoles"`
+	// Silent also disconnects the whole machines of a kill, power_loss or pause, as the loss of their power does.
+	// Their peers then get no reset and no acknowledgement.
+	Silent bool `yaml:"silent"`
+	// ExemptsNoCamera denies the cameras of a slowed machine the allowance of a failed one. It is for a shortage
+	// that leaves the machine enough for recording.
+	ExemptsNoCamera bool `yaml:"exempts_no_camera"`
 	// Cooldown adds to Chaos.Interval after this fault.
 	Cooldown time.Duration `yaml:"cooldown"`
 
@@ -232,7 +238,7 @@ func (e *Entry) setDefaults() {
 		setDefault(&e.Factor, 0.05)
 	}
 	// All nodes of a machine share its link and its CPUs.
-	e.Nodes.WholeMachine = e.Nodes.WholeMachine || e.Fault.Category() == CategoryMachine
+	e.Nodes.WholeMachine = e.Nodes.WholeMachine || e.Silent || e.Fault.Category() == CategoryMachine
 	setDefault(&e.Cores, 0.3)
 	setDefault(&e.Count, 1)
 	setDefault(&e.Step, time.Minute)

@@ -142,6 +142,13 @@ func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
 	if e.Consoles && (!e.Fault.IsLinkFault() || e.Nodes != NodeSelector{}) {
 		l.addf("%sconsoles is true: use it only with limit_link or lossy_link, and without nodes", prefix)
 	}
+	if e.Silent && e.Fault != Kill && e.Fault != PowerLoss && e.Fault != Pause {
+		l.addf("%ssilent is true, and fault is %q: use it only with kill, power_loss or pause", prefix, e.Fault)
+	}
+	if e.ExemptsNoCamera && e.Fault.Category() != CategoryMachine {
+		l.addf("%sexempts_no_camera is true, and fault is %q: use it only with limit_cpu, limit_link or lossy_link", prefix,
+			e.Fault)
+	}
 	e.setDefaults()
 	if e.Fault == LossyLink {
 		checkRange(l, prefix+"factor", e.Factor, 0, 1)
