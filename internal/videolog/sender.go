@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
@@ -137,10 +138,11 @@ func (s *Sender) runCore(action func()) {
 }
 
 func (s *Sender) runTimers() {
-	ticks, scans := time.Tick(protocol.TickInterval), time.Tick(abandonedEpochInterval)
+	ticks, scans := time.NewTimer(tick.GetDelay(protocol.TickInterval)), time.Tick(abandonedEpochInterval)
 	for {
 		select {
-		case <-ticks:
+		case <-ticks.C:
+			ticks.Reset(tick.GetDelay(protocol.TickInterval))
 			s.runCore(s.core.Tick)
 		case <-scans:
 			for _, camera := range s.control.ListCameras() {

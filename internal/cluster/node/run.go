@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
@@ -29,6 +30,7 @@ func Run(ctx context.Context, config Config, runRole func(context.Context, *Env)
 	if err != nil {
 		return fmt.Errorf("--credentials: %w", err)
 	}
+	tick.RandomizePhase()
 	env, err := Open(config, credentials, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 	if err != nil {
 		return err

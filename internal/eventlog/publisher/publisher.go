@@ -46,7 +46,6 @@ type Publisher struct {
 	env                 eventlog.Environment
 	membership          eventlog.Membership
 	client              *eventlog.Client
-	startedAt           time.Time
 	ctx                 context.Context
 	cancel              context.CancelFunc
 	group               sync.WaitGroup
@@ -77,7 +76,7 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
 	start, metrics := loadStartPosition(env), promauto.With(env.Metrics)
 	p := &Publisher{
 		env: env, membership: membership, client: eventlog.NewClient(env.Client, membership),
-		startedAt: time.Now(), writeReady: make(chan struct{}, 1),
+		writeReady: make(chan struct{}, 1),
 		pendingGauge: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: "faircam_events_pending", Help: "Published events that the event group has not stored yet."}),
 		dropCounter: metrics.NewCounter(prometheus.CounterOpts{

@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
@@ -46,8 +47,7 @@ func (f *follower[T]) takeItems() ([]T, error) {
 	return items, nil
 }
 
-// runStream calls sendBatch now, whenever ready fires, and at each multiple of heartbeatInterval since the publisher's
-// start, so that the streams of all gateways share one wakeup.
+// runStream calls sendBatch now, whenever ready fires, and at least once in heartbeatInterval.
 func (p *Publisher) runStream(ctx context.Context, ready <-chan struct{}, heartbeatInterval time.Duration,
 	sendBatch func() error) error {
 	heartbeat := time.NewTimer(heartbeatInterval)
@@ -56,7 +56,7 @@ func (p *Publisher) runStream(ctx context.Context, ready <-chan struct{}, heartb
 		if err := sendBatch(); err != nil {
 			return err
 		}
-		heartbeat.Reset(heartbeatInterval - time.Since(p.startedAt)%heartbeatInterval)
+		heartbeat.Reset(tick.GetDelay(heartbeatInterval))
 		select {
 		case <-ready:
 		case <-heartbeat.C:

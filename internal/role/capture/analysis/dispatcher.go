@@ -14,6 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
@@ -23,7 +24,7 @@ import (
 )
 
 const (
-	timeoutCheckInterval = 20 * time.Millisecond
+	timeoutCheckInterval = tick.Interval
 	// A check that follows the previous one by more than pauseThreshold means that this process
 	// was not running. Results may be waiting unread, so that check is omitted.
 	pauseThreshold  = 3 * timeoutCheckInterval
@@ -146,9 +147,9 @@ func (d *Dispatcher) Close() {
 // runPeriodically calls task with the time since its previous call.
 func (d *Dispatcher) runPeriodically(interval time.Duration, task func(elapsed time.Duration)) {
 	d.group.Go(func() {
-		timer := time.NewTimer(interval)
+		timer := time.NewTimer(tick.GetDelay(interval))
 		defer timer.Stop()
-		for previous := time.Now(); ; timer.Reset(interval) {
+		for previous := time.Now(); ; timer.Reset(tick.GetDelay(interval)) {
 			select {
 			case <-d.ctx.Done():
 				return

@@ -50,7 +50,6 @@ func TestMain(m *testing.M) {
 		serveSimulator()
 		return
 	}
-	batchPhase = 0 // The virtual start times vary it reproducibly.
 	goleak.VerifyTestMain(m)
 }
 

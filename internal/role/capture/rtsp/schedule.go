@@ -1,52 +1,39 @@
 package rtsp
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/tick"
 )
 
 const (
-	// batchInterval is no multiple of a common frame interval, so some frames are always read just after
-	// they arrive, which keeps the least-delay estimate of mediaclock unbiased.
-	batchInterval = 97 * time.Millisecond
+	// batchInterval is the period of the reads of a main stream.
+	batchInterval = 4 * tick.Interval
 	// After a batch of this many bytes the next one follows sooner, so the socket buffer does not limit the rate.
 	largeBatchSize     = 384 << 10
 	largeBatchInterval = 5 * time.Millisecond
 
-	// A sampled frame is read at the first tick after its capture time plus sampleTransitTime. Sessions
-	// share the ticks, and so the thread wakeups.
-	sampleTransitTime  = 2 * time.Millisecond
-	sampleTickInterval = 4 * time.Millisecond
-	// singleCoreTickInterval bounds the ticks per core. Each one costs a wakeup, a request to a detect node and a reply.
-	singleCoreTickInterval = 16 * time.Millisecond
-	// One in earlyReadPeriod sampled frames is awaited before it is due. Reads that all follow the capture times would
-	// never show mediaclock that those times are too late.
+	// A sampled frame is read at the first tick after its capture time plus sampleTransitTime, and at each
+	// later tick until it has arrived.
+	sampleTransitTime = 2 * time.Millisecond
+	// One in earlyReadPeriod sampled frames is also looked for a tick before it is due. Reads that all follow the capture
+	// times would never show mediaclock that those times are too late.
 	earlyReadPeriod = 16
 )
-
-// batchPhase is common to all sessions of a process, so that they and the stages after them share
-// thread wakeups (journal/wakeups.md). It is random, so that capture nodes do not send together.
-var batchPhase = rand.N(batchInterval)
 
 // readSchedule decides when a session reads its socket. Wakeups cost far more than bytes.
 type readSchedule struct {
 	batchReads                      bool
 	batchSize                       int // bytes in the latest batch
 	samplingInterval, samplingPhase time.Duration
-	tickInterval                    time.Duration
 	getUrgentTime                   func() clock.Time
 }
 
 func newReadSchedule(options Options) readSchedule {
-	tickInterval := sampleTickInterval
-	if options.CoreCount > 0 {
-		tickInterval = max(tickInterval, singleCoreTickInterval/time.Duration(options.CoreCount))
-	}
 	return readSchedule{
 		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
-		tickInterval: tickInterval, getUrgentTime: options.GetUrgentTime,
+		getUrgentTime: options.GetUrgentTime,
 	}
 }
 
@@ -54,7 +41,7 @@ func newReadSchedule(options Options) readSchedule {
 // recentTimes are the capture times of the latest frames, newest first.
 func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Time) time.Duration {
 	switch {
-	case s.batchReads && s.batchSize >= largeBatchSize:
+	case s.batchSize >= largeBatchSize:
 		return largeBatchInterval
 	case s.batchReads:
 		return s.getTimeToNextBatch(now)
@@ -63,17 +50,14 @@ func (s *readSchedule) getSleepDuration(now clock.Time, recentTimes [3]clock.Tim
 	}
 	due := s.predictSampleTime(recentTimes).Add(sampleTransitTime)
 	if time.Duration(due)/s.samplingInterval%earlyReadPeriod == 0 {
-		due = due.Add(-sampleTickInterval - s.tickInterval)
+		due = due.Add(-tick.Interval)
 	}
-	if due <= now {
-		return 0
-	}
-	return min(due.Sub(now), s.samplingInterval+sampleTransitTime) + getTimeToNextMultiple(due, s.tickInterval)
+	return tick.RoundUp(min(max(due.Sub(now), 0), s.samplingInterval+sampleTransitTime))
 }
 
 // getTimeToNextBatch skips one tick if no urgent frame is due before it and the socket buffer has ample room.
 func (s *readSchedule) getTimeToNextBatch(now clock.Time) time.Duration {
-	untilTick := getTimeToNextMultiple(now.Add(batchPhase), batchInterval)
+	untilTick := tick.GetDelay(batchInterval)
 	if s.getUrgentTime == nil || s.batchSize >= largeBatchSize/2 || s.getUrgentTime() <= now.Add(untilTick) {
 		return untilTick
 	}

@@ -1,6 +1,7 @@
 package rtsp
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -8,13 +9,25 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/tick"
 )
 
-func TestSampledFrameIsReadWhenDue(t *testing.T) {
+// checkOnVirtualClock runs property at a random time between two ticks.
+func checkOnVirtualClock(t *testing.T, property func(t *rapid.T, now clock.Time)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as in clocktest.Run
 	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			time.Sleep(time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "start")))
+			property(t, clock.Time(time.Now().UnixNano()))
+		})
+	})
+}
+
+func TestSampledFrameIsReadAtTheFirstTickAfterItsArrival(t *testing.T) {
+	checkOnVirtualClock(t, func(t *rapid.T, newest clock.Time) {
 		interval := time.Second / time.Duration(rapid.IntRange(1, 120).Draw(t, "fps"))
-		newest := clock.Time(rapid.Int64Range(1e18, 2e18).Draw(t, "newest"))
 		phase := time.Duration(rapid.Int64Range(0, int64(samplingInterval)).Draw(t, "phase"))
+		lateness := time.Duration(rapid.Int64Range(0, int64(100*time.Millisecond)).Draw(t, "lateness"))
 		getSlot := func(instant clock.Time) time.Duration { return time.Duration(instant.Add(phase)) / samplingInterval }
 		sample := newest
 		for getSlot(sample) == getSlot(newest) {
@@ -22,28 +35,22 @@ func TestSampledFrameIsReadWhenDue(t *testing.T) {
 		}
 		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, SamplingPhase: phase})
 		recentTimes := [3]clock.Time{newest, newest.Add(-interval), newest.Add(-2 * interval)}
-		sleep := schedule.getSleepDuration(newest, recentTimes)
-		require.LessOrEqual(t, newest.Add(sleep).Sub(sample), 6*time.Millisecond)
-		require.True(t, sleep > 0 || sample.Sub(newest) <= 2*sampleTickInterval)
-		require.Zero(t, schedule.getSleepDuration(sample.Add(sampleTransitTime), recentTimes),
-			"a late frame is read as it arrives")
-	})
-}
-
-func TestSingleCoreReadsSampledFramesOnItsLongerTicks(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		newest := clock.Time(rapid.Int64Range(1e18, 2e18).Draw(t, "newest"))
-		sample := newest.Add(samplingInterval)
-		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, CoreCount: 1})
-		recentTimes := [3]clock.Time{newest, newest.Add(-samplingInterval), newest.Add(-2 * samplingInterval)}
-		readTime := newest.Add(schedule.getSleepDuration(newest, recentTimes))
-		require.Zero(t, time.Duration(readTime)%singleCoreTickInterval)
-		require.LessOrEqual(t, readTime.Sub(sample), sampleTransitTime+singleCoreTickInterval)
+		now, arrival, earlyReadCount := newest, sample.Add(sampleTransitTime+lateness), 0
+		for now < arrival {
+			sleep := schedule.getSleepDuration(now, recentTimes)
+			time.Sleep(sleep)
+			if now = now.Add(sleep); now <= sample.Add(sampleTransitTime) {
+				earlyReadCount++
+			}
+			require.Equal(t, tick.Interval, tick.RoundUp(0), "the read is between two ticks")
+		}
+		require.LessOrEqual(t, now.Sub(arrival), tick.Interval)
+		require.LessOrEqual(t, earlyReadCount, 1+int(sample.Sub(newest)/samplingInterval))
 	})
 }
 
 func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkOnVirtualClock(t, func(t *rapid.T, start clock.Time) {
 		const slotCount = 20
 		phase := time.Duration(rapid.Int64Range(0, int64(4*time.Second)).Draw(t, "phase"))
 		frameDelay := time.Duration(rapid.Int64Range(0, int64(80*time.Millisecond)).Draw(t, "frameDelay"))
@@ -52,11 +59,13 @@ func TestSkippedBatchesNeverDelayTheStartOfASlot(t *testing.T) {
 		schedule := newReadSchedule(Options{BatchReads: true, GetUrgentTime: func() clock.Time {
 			return newest.Add(getTimeToNextMultiple(newest.Add(phase), time.Second))
 		}})
-		start, readCount := clock.Time(time.Hour), 0
+		readCount := 0
 		for now := start; now < start.Add(slotCount*time.Second); readCount++ {
 			newest = now.Add(-frameDelay)
-			nextTick := now.Add(getTimeToNextMultiple(now.Add(batchPhase), batchInterval))
-			now = now.Add(schedule.getSleepDuration(now, [3]clock.Time{newest}))
+			nextTick := now.Add(tick.GetDelay(batchInterval))
+			sleep := schedule.getSleepDuration(now, [3]clock.Time{newest})
+			time.Sleep(sleep)
+			now = now.Add(sleep)
 			if now != nextTick {
 				require.Equal(t, nextTick.Add(batchInterval), now)
 				require.Equal(t, getSlot(newest), getSlot(nextTick))
