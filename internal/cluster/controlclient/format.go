@@ -32,6 +32,6 @@ func CheckFieldVersions(settings cluster.Settings, value any) *Error {
 }
 
 // CheckSpecFormat is CheckFieldVersions for requested. A gateway must call it, because an older leader drops such a field.
-func (c *Client) CheckSpecFormat(_, requested *cluster.CameraSpec) *Error {
+func (c *Client) CheckSpecFormat(requested *cluster.CameraSpec) *Error {
 	return CheckFieldVersions(c.GetSettings(), requested)
 }

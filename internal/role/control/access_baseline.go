@@ -3,7 +3,6 @@ package control
 import (
 	"iter"
 	"maps"
-	"slices"
 
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -21,56 +20,45 @@ var (
 )
 
 // getAccessBaselineRevision returns zero if the state has no baseline.
-func (c *controller) getAccessBaselineRevision() int64 {
-	if c.deletion.accessCipher == nil {
+func (a *accessCopier) getAccessBaselineRevision() int64 {
+	if a.accessCipher == nil {
 		return 0
 	}
-	baseline, _ := c.deletion.accessCipher.decrypt(c.documents[accessBaselineCopyID])
+	baseline, _ := a.accessCipher.decrypt(a.store.documents[accessBaselineCopyID])
 	return baseline.Revision
 }
 
-func (c *controller) storeAccessBaseline() {
-	if _, exists := c.documents[accessBaselineCopyID]; !exists && c.deletion.accessCipher != nil {
-		c.addMissingAccessCopies(maps.Values(c.documents))
-		c.updateAccessCopy(&accessBaseline)
+func (a *accessCopier) storeAccessBaseline() {
+	if _, exists := a.store.documents[accessBaselineCopyID]; !exists && a.accessCipher != nil {
+		a.addMissingAccessCopies(maps.Values(a.store.documents))
+		a.updateAccessCopy(&accessBaseline)
 	}
 }
 
-func (c *controller) lacksAccessCopy(id string) bool {
-	document, exists := c.documents[id]
+func (a *accessCopier) lacksAccessCopy(id string) bool {
+	document, exists := a.store.documents[id]
 	if _, hasCopies := accessKinds[document.Kind]; !exists || !hasCopies {
 		return false
 	}
-	_, hasCopy := c.documents[getAccessCopyID(id)]
+	_, hasCopy := a.store.documents[getAccessCopyID(id)]
 	return !hasCopy
 }
 
 // addMissingAccessCopies dates each copy at its original's change, so that it outranks no later one.
-func (c *controller) addMissingAccessCopies(documents iter.Seq[controlclient.Document]) {
+func (a *accessCopier) addMissingAccessCopies(documents iter.Seq[controlclient.Document]) {
 	for document := range documents {
-		if id := getDocumentID(&document); c.lacksAccessCopy(id) {
-			c.storeAccessCopy(id, accessCopy{Revision: getOriginRevision(c.documents[id]), Value: c.documents[id].Value})
+		if id := getDocumentID(&document); a.lacksAccessCopy(id) {
+			a.storeAccessCopy(id, accessCopy{Revision: getOriginRevision(a.store.documents[id]), Value: a.store.documents[id].Value})
 		}
 	}
 }
 
 // applyAccessBaseline follows a merge. It stores no copy of a deletion, so the original's copy can still undo it.
-func (c *controller) applyAccessBaseline() {
-	revision := c.getAccessBaselineRevision()
-	for id, document := range c.documents {
-		if accessKinds[document.Kind] && getOriginRevision(document) < revision && c.lacksAccessCopy(id) {
-			c.removeDocument(id)
+func (a *accessCopier) applyAccessBaseline() {
+	revision := a.getAccessBaselineRevision()
+	for id, document := range a.store.documents {
+		if accessKinds[document.Kind] && getOriginRevision(document) < revision && a.lacksAccessCopy(id) {
+			a.store.removeDocument(id)
 		}
-	}
-}
-
-// mergeUploadedAccess follows the merge of the other documents of a backup or view.
-func (c *controller) mergeUploadedAccess(request *controlclient.RecoverRequest) {
-	c.mergeAccessCopies(request.Documents)
-	if !request.FromBackup && c.getAccessBaselineRevision() != 0 { // The view may come from a history without a baseline.
-		c.addMissingAccessCopies(slices.Values(request.Documents))
-	}
-	if len(request.Documents) > 0 {
-		c.applyAccessBaseline()
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
@@ -38,16 +39,24 @@ type accessCopy struct {
 
 type accessCipher struct{ cipher.AEAD }
 
+// accessCopier keeps the access copies equal to their originals.
+type accessCopier struct {
+	store   *stateStore
+	monitor *monitor
+
+	accessCipher *accessCipher // nil until setAccessKey
+}
+
 // setAccessKey derives the key from a secret that only control nodes and backups have. It also updates the copies of
 // documents that a leader without access copies has changed.
-func (c *controller) setAccessKey(secret []byte) {
+func (a *accessCopier) setAccessKey(secret []byte) {
 	// None of these fails for a key of 32 bytes.
 	key, _ := hkdf.Key(sha256.New, secret, nil, controlclient.AccessCopyKind, 32)
 	block, _ := aes.NewCipher(key)
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	c.deletion.accessCipher = &accessCipher{aead}
-	for id := range c.listAccessCopies() {
-		c.updateAccessCopy(new(parseDocumentID(id)))
+	a.accessCipher = &accessCipher{aead}
+	for id := range a.listAccessCopies() {
+		a.updateAccessCopy(new(parseDocumentID(id)))
 	}
 }
 
@@ -61,11 +70,11 @@ func getAccessCopyID(originalID string) string {
 }
 
 // listAccessCopies returns the valid copies by the ID of their original.
-func (c *controller) listAccessCopies() map[string]accessCopy {
+func (a *accessCopier) listAccessCopies() map[string]accessCopy {
 	copies := map[string]accessCopy{}
-	for id, document := range c.documents {
+	for id, document := range a.store.documents {
 		if strings.HasPrefix(id, controlclient.AccessCopyKind) {
-			if decrypted, isValid := c.deletion.accessCipher.decrypt(document); isValid {
+			if decrypted, isValid := a.accessCipher.decrypt(document); isValid {
 				copies[document.Key] = decrypted
 			}
 		}
@@ -74,36 +83,36 @@ func (c *controller) listAccessCopies() map[string]accessCopy {
 }
 
 // updateAccessCopy makes the copy of the document with request's Kind and Key equal to the stored one.
-func (c *controller) updateAccessCopy(request *controlclient.Document) {
+func (a *accessCopier) updateAccessCopy(request *controlclient.Document) {
 	keepsDeletion, hasCopies := accessKinds[request.Kind]
-	if !hasCopies || c.deletion.accessCipher == nil {
+	if !hasCopies || a.accessCipher == nil {
 		return
 	}
 	id := getDocumentID(request)
-	original, exists := c.documents[id]
-	previous, hasCopy := c.deletion.accessCipher.decrypt(c.documents[getAccessCopyID(id)])
+	original, exists := a.store.documents[id]
+	previous, hasCopy := a.accessCipher.decrypt(a.store.documents[getAccessCopyID(id)])
 	switch {
 	case hasCopy && previous.IsDeleted == !exists && bytes.Equal(previous.Value, original.Value):
 	case !exists && !keepsDeletion:
-		c.removeDocument(getAccessCopyID(id))
+		a.store.removeDocument(getAccessCopyID(id))
 	default:
-		c.storeAccessCopy(id, accessCopy{Revision: c.markChanged(headerKey), Value: original.Value, IsDeleted: !exists})
-		if !exists && len(c.documents) > maxDeletedAccessCopies {
-			c.trimDeletedAccessCopies()
+		a.storeAccessCopy(id, accessCopy{Revision: a.store.markChanged(headerKey), Value: original.Value, IsDeleted: !exists})
+		if !exists && len(a.store.documents) > maxDeletedAccessCopies {
+			a.trimDeletedAccessCopies()
 		}
 	}
 }
 
-func (c *controller) storeAccessCopy(originalID string, content accessCopy) {
+func (a *accessCopier) storeAccessCopy(originalID string, content accessCopy) {
 	plaintext, _ := cbor.Marshal(content) // The encoding of its field types cannot fail.
-	c.storeDocument(controlclient.Document{
+	a.store.storeDocument(controlclient.Document{
 		Kind: controlclient.AccessCopyKind, Key: originalID,
-		Value: c.deletion.accessCipher.Seal(nil, nil, plaintext, []byte(originalID)),
+		Value: a.accessCipher.Seal(nil, nil, plaintext, []byte(originalID)),
 	})
 }
 
-func (c *controller) trimDeletedAccessCopies() {
-	copies := c.listAccessCopies()
+func (a *accessCopier) trimDeletedAccessCopies() {
+	copies := a.listAccessCopies()
 	var ids []string
 	for id, decrypted := range copies {
 		if decrypted.IsDeleted {
@@ -112,50 +121,20 @@ func (c *controller) trimDeletedAccessCopies() {
 	}
 	slices.SortFunc(ids, func(a, b string) int { return cmp.Compare(copies[b].Revision, copies[a].Revision) })
 	for _, id := range ids[min(len(ids), maxDeletedAccessCopies):] {
-		c.removeDocument(getAccessCopyID(id))
+		a.store.removeDocument(getAccessCopyID(id))
 	}
 }
 
-// mergeAccessCopies stores those copies among documents that are newer than the stored ones, and then makes each
-// original that documents mention equal to its copy.
-func (c *controller) mergeAccessCopies(documents []controlclient.Document) {
-	if c.deletion.accessCipher == nil {
-		return
-	}
-	for _, document := range documents {
-		id := getDocumentID(&document)
-		if document.Kind == controlclient.AccessCopyKind {
-			id = document.Key
+func (a *accessCopier) countAccessCopies(revision int64) (counts controlclient.AccessCopyCounts) {
+	for _, node := range a.store.getLayout().ListNodes(cluster.RoleRecord) {
+		if node.IsLeaving() {
+			continue
 		}
-		newest, hasCopy := c.deletion.accessCipher.decrypt(c.documents[getAccessCopyID(id)])
-		if document.Kind == controlclient.AccessCopyKind {
-			if offered, isValid := c.deletion.accessCipher.decrypt(document); isValid && offered.Revision > newest.Revision {
-				newest, hasCopy = offered, true
-				c.storeDocument(document)
-			}
-		}
-		if original, exists := c.documents[id]; hasCopy && newest.IsDeleted {
-			c.removeDocument(id)
-			if deleted := parseDocumentID(id); deleted.Kind == cameraTombstoneKind {
-				c.applyCameraTombstone(deleted.Key)
-			}
-		} else if hasCopy && (!exists || !bytes.Equal(original.Value, newest.Value)) {
-			original = parseDocumentID(id)
-			original.Value = newest.Value
-			c.storeDocument(original)
+		counts.RecordNodeCount++
+		report := a.monitor.getHealth(node.Name).report
+		if report.Record == nil || report.Record.StoredRevision < revision {
+			counts.OutdatedNodeCount++
 		}
 	}
-}
-
-func (c *controller) storeDocument(document controlclient.Document) {
-	id := getDocumentID(&document)
-	document.Revision = c.markChanged(documentPrefix + id)
-	c.documents[id] = document
-}
-
-func (c *controller) removeDocument(id string) {
-	if _, exists := c.documents[id]; exists {
-		c.markChanged(documentPrefix + id)
-		delete(c.documents, id)
-	}
+	return counts
 }

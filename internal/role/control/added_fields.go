@@ -25,22 +25,22 @@ type addedFields struct {
 }
 
 // deleteAddedFields accompanies each write of a camera's entry, which has all fields from then on.
-func (c *controller) deleteAddedFields(id string) {
-	if _, exists := c.addedFields[id]; exists {
-		c.markChanged(addedFieldsPrefix + id)
-		delete(c.addedFields, id)
+func (s *stateStore) deleteAddedFields(id string) {
+	if _, exists := s.addedFields[id]; exists {
+		s.markChanged(addedFieldsPrefix + id)
+		delete(s.addedFields, id)
 	}
 }
 
 // migrateAddedFields gives the cameras with a second entry a new revision, because views may lack those fields.
-func (c *controller) migrateAddedFields() {
-	for id := range c.addedFields {
-		if len(c.changedKeys) >= maxBatchSize {
+func (s *stateStore) migrateAddedFields() {
+	for id := range s.addedFields {
+		if len(s.changedKeys) >= maxBatchSize {
 			return
-		} else if camera := c.cameras[id]; camera != nil {
-			c.storeCamera(*camera)
+		} else if camera := s.cameras[id]; camera != nil {
+			s.storeCamera(*camera)
 		}
-		c.deleteAddedFields(id)
+		s.deleteAddedFields(id)
 	}
 }
 

@@ -36,13 +36,13 @@ func (a *agedControl) listInventories(_ cluster.Node,
 	error) {
 	answers := make([]controlclient.EpochInventory, len(ids))
 	for index, id := range ids {
-		camera := a.cameras[id.Camera]
+		camera := a.store.cameras[id.Camera]
 		epoch, _ := camera.GetEpoch(id.Epoch)
 		stored := clock.Interval{Start: epoch.OpenedAt, End: a.clock.Now()}
 		if epoch.Seal != nil {
 			stored.End = epoch.Seal.End
 		}
-		if stored.End > a.header.Settings.ExpiryTime ||
+		if stored.End > a.store.header.Settings.ExpiryTime ||
 			slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.Interval.Overlaps(stored) }) {
 			answers[index] = controlclient.EpochInventory{
 				HasSegments: true, Runs: []segment.Run{{Epoch: id.Epoch, First: 1, Last: 1, Start: stored.Start, End: stored.End}},
@@ -54,15 +54,15 @@ func (a *agedControl) listInventories(_ cluster.Node,
 
 func (a *agedControl) simulateDay(day int) {
 	for index, id := range a.cameraIDs {
-		if camera := *a.cameras[id]; index < a.site.FlappingCount || index%7 == day%7 {
+		if camera := *a.store.cameras[id]; index < a.site.FlappingCount || index%7 == day%7 {
 			camera.Epochs = slices.Clone(camera.Epochs)
 			camera.Epochs[len(camera.Epochs)-1].Outdated = true
-			a.storeCamera(camera)
+			a.store.storeCamera(camera)
 		}
 	}
 	for replaced := day * a.site.CameraCount / 1000; replaced < (day+1)*a.site.CameraCount/1000; replaced++ {
 		id := &a.cameraIDs[len(a.cameraIDs)-1-replaced%len(a.cameraIDs)]
-		require.Nil(a.t, a.removeCamera(*id))
+		require.Nil(a.t, a.admission.removeCamera(*id))
 		*id = fmt.Sprint("replacement-", replaced)
 		a.putCamera(*id, cluster.CameraSpec{BitrateMbps: 4})
 	}
@@ -77,9 +77,9 @@ func (a *agedControl) simulateDay(day int) {
 		Hold: cluster.Hold{
 			ID: fmt.Sprintf("%012d", day), Interval: clock.Interval{Start: a.clock.Now(), End: a.clock.Now().Add(time.Hour)},
 		}})
-	require.Nil(a.t, a.putHold(a.holds[day]))
+	require.Nil(a.t, a.controller.holds.putHold(a.holds[day]))
 	if day >= holdDays {
-		require.Nil(a.t, a.releaseHold(a.holds[day-holdDays]))
+		require.Nil(a.t, a.controller.holds.releaseHold(a.holds[day-holdDays]))
 	}
 	a.advanceTime(10 * time.Second)
 	time.Sleep(agetest.Day - 20*time.Second)
@@ -87,26 +87,26 @@ func (a *agedControl) simulateDay(day int) {
 }
 
 func (a *agedControl) measureCosts() agetest.Costs {
-	cameras, epochCount := slices.Collect(maps.Values(a.cameras)), 0
+	cameras, epochCount := slices.Collect(maps.Values(a.store.cameras)), 0
 	for _, camera := range cameras {
 		epochCount += len(camera.Epochs)
 		require.Empty(a.t, camera.Losses)
 	}
 	costs := agetest.Costs{"heap, KiB": agetest.MeasureHeapKiB(), "epochs": float64(epochCount)}
-	topology, index := placement.NewTopology(a.nodes), cameraIndex{}
+	topology, index := placement.NewTopology(a.store.nodes), cameraIndex{}
 	for _, camera := range cameras {
 		index.replaceCamera(nil, camera)
 	}
 	for name, role := range map[string]cluster.Role{"gateway-0": cluster.RoleGateway, "record-0": cluster.RoleRecord} {
-		view, err := cbor.Marshal(newWatcher(name, role, controlclient.WatchRequest{}).buildUpdate(&a.state, topology, index))
+		view, err := cbor.Marshal(newWatcher(name, role, controlclient.WatchRequest{}).buildUpdate(&a.store.state, topology, index))
 		require.NoError(a.t, err)
 		costs[fmt.Sprintf("a %s node's view, KiB", role)] = float64(len(view)) / 1024
 	}
 	for name, operation := range map[string]func(){
-		"inventory audit": func() { a.newAudit(cameras, true).run() },
-		"nodeset scan":    a.markOutdatedNodesets,
-		"status":          func() { a.buildStatus() },
-		"planner":         a.runPlanner,
+		"inventory audit": func() { a.auditor.newAudit(cameras, true).run() },
+		"nodeset scan":    a.nodesets.markOutdatedNodesets,
+		"status":          func() { a.reporter.buildStatus() },
+		"planner":         a.owners.runPlanner,
 		"maintenance":     a.runMaintenance,
 	} {
 		costs[name+", µs"] = agetest.MeasureMicroseconds(operation)
@@ -119,9 +119,9 @@ func TestAge(t *testing.T) {
 		captureCount, recordCount := max(site.CameraCount/220, 3), max(site.CameraCount/75, 4)
 		runHarness(t, captureCount, recordCount, site.CameraCount, func(t *testing.T, h *harness) {
 			aged := &agedControl{
-				harness: h, site: site, cameraIDs: slices.Sorted(maps.Keys(h.cameras)), nextNumber: captureCount,
+				harness: h, site: site, cameraIDs: slices.Sorted(maps.Keys(h.store.cameras)), nextNumber: captureCount,
 			}
-			h.header.Settings.Retention, h.deletion.fetchInventories = agetest.Retention, aged.listInventories
+			h.store.header.Settings.Retention, h.auditor.fetchInventories = agetest.Retention, aged.listInventories
 			agetest.CompareCosts(t, aged.simulateDay, aged.measureCosts)
 		})
 	})

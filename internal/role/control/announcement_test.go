@@ -11,15 +11,15 @@ import (
 
 func TestTrialRestoreAnnouncesItsLeaderToNoNode(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
-		require.Empty(t, h.listAnnouncementRecipients())
+		require.Empty(t, h.store.listAnnouncementRecipients())
 		delete(h.running, "record-0")
 		h.advanceTime(time.Minute)
-		require.Equal(t, []cluster.Node{h.nodes["record-0"]}, h.listAnnouncementRecipients())
+		require.Equal(t, []cluster.Node{h.store.nodes["record-0"]}, h.store.listAnnouncementRecipients())
 
-		h.restoreBackup(h.clone())
+		h.restoreBackup(h.store.clone())
 		h.advanceTime(time.Minute)
-		require.NotZero(t, h.nodes["record-0"].DownSince)
-		require.Empty(t, h.listAnnouncementRecipients())
+		require.NotZero(t, h.store.nodes["record-0"].DownSince)
+		require.Empty(t, h.store.listAnnouncementRecipients())
 	})
 }
 
@@ -28,20 +28,20 @@ func TestRestoreAnnouncesItsLeaderOnlyToNodesThatHaveRegisteredSince(t *testing.
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
 		record := h.buildRecord("record-0")
 		clear(h.running)
-		h.restoreBackup(h.clone())
+		h.restoreBackup(h.store.clone())
 		h.startNode("record-0", cluster.RoleRecord)
 		h.advanceTime(time.Second)
-		h.mergeRecord("record-0", record)
-		h.finishRestore()
+		h.merger.mergeRecord("record-0", record)
+		h.recovery.finishRestore()
 		h.advanceTime(time.Minute)
-		require.NotZero(t, h.nodes["capture-0"].DownSince)
-		require.Empty(t, h.listAnnouncementRecipients())
+		require.NotZero(t, h.store.nodes["capture-0"].DownSince)
+		require.Empty(t, h.store.listAnnouncementRecipients())
 
 		h.startNode("capture-0", cluster.RoleCapture)
 		h.advanceTime(time.Second)
 		delete(h.running, "capture-0")
-		h.electLeader(h.clone())
+		h.electLeader(h.store.clone())
 		h.advanceTime(time.Minute)
-		require.Equal(t, []cluster.Node{h.nodes["capture-0"]}, h.listAnnouncementRecipients())
+		require.Equal(t, []cluster.Node{h.store.nodes["capture-0"]}, h.store.listAnnouncementRecipients())
 	})
 }

@@ -36,12 +36,12 @@ func TestBatchWhoseLastCamerasFitNoCaptureNodeIsRefusedBeforehand(t *testing.T) 
 		}
 		h.advanceTime(2 * stablePeriod)
 		puts := newPuts(11, cluster.CameraSpec{BitrateMbps: 8})
-		checked := h.putCameras(&controlclient.PutCamerasRequest{Puts: puts, DryRun: true})
-		atomic := h.putCameras(&controlclient.PutCamerasRequest{Puts: puts, IsAtomic: true})
-		require.Empty(t, h.cameras)
+		checked := h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: puts, DryRun: true})
+		atomic := h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: puts, IsAtomic: true})
+		require.Empty(t, h.store.cameras)
 		require.True(t, atomic[0].IsNotApplied)
-		applied := h.putCameras(&controlclient.PutCamerasRequest{Puts: puts})
-		require.Len(t, h.cameras, 10)
+		applied := h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: puts})
+		require.Len(t, h.store.cameras, 10)
 		require.ErrorContains(t, applied[10].Err, "no single capture node")
 		require.Equal(t, listErrors(applied), listErrors(checked))
 	})
@@ -49,18 +49,18 @@ func TestBatchWhoseLastCamerasFitNoCaptureNodeIsRefusedBeforehand(t *testing.T) 
 
 func TestDryRunLeavesNoLoadAndNoCameraToPlan(t *testing.T) {
 	runHarness(t, 3, 3, 6, func(t *testing.T, h *harness) {
-		require.Nil(t, h.removeCamera("0"))
+		require.Nil(t, h.admission.removeCamera("0"))
 		spec := cluster.CameraSpec{BitrateMbps: 8, Priority: cluster.PriorityCritical}
 		puts := append(newPuts(20, spec), controlclient.CameraPut{ID: "0", Spec: spec}, controlclient.CameraPut{ID: "1", Spec: spec})
-		total, ownedCount := h.load.Total, h.load.GetOwnedCount("capture-0")
-		require.False(t, controlclient.HasFailure(h.putCameras(&controlclient.PutCamerasRequest{Puts: puts, DryRun: true})))
-		require.Equal(t, total, h.load.Total)
-		require.Equal(t, ownedCount, h.load.GetOwnedCount("capture-0"))
+		total, ownedCount := h.store.load.Total, h.store.load.GetOwnedCount("capture-0")
+		require.False(t, controlclient.HasFailure(h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: puts, DryRun: true})))
+		require.Equal(t, total, h.store.load.Total)
+		require.Equal(t, ownedCount, h.store.load.GetOwnedCount("capture-0"))
 		delete(h.running, "capture-0")
 		h.advanceTime(time.Minute)
-		require.Len(t, h.cameras, 6)
-		require.Empty(t, h.cameras["0"].Owner)
-		require.Equal(t, 5, h.load.GetOwnedCount("capture-1")+h.load.GetOwnedCount("capture-2"))
+		require.Len(t, h.store.cameras, 6)
+		require.Empty(t, h.store.cameras["0"].Owner)
+		require.Equal(t, 5, h.store.load.GetOwnedCount("capture-1")+h.store.load.GetOwnedCount("capture-2"))
 	})
 }
 
@@ -68,11 +68,11 @@ func TestAtomicBatchStoresAllCamerasOrNone(t *testing.T) {
 	runHarness(t, 2, 3, 1, func(t *testing.T, h *harness) {
 		spec := cluster.CameraSpec{BitrateMbps: 1}
 		stale := controlclient.CameraPut{ID: "0", Spec: spec, Expected: &controlclient.CameraDeclaration{}}
-		results := h.putCameras(&controlclient.PutCamerasRequest{Puts: append(newPuts(2, spec), stale), IsAtomic: true})
+		results := h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: append(newPuts(2, spec), stale), IsAtomic: true})
 		require.ErrorIs(t, results[2].Err, controlclient.ErrPreconditionFailed)
-		require.Len(t, h.cameras, 1)
-		results = h.putCameras(&controlclient.PutCamerasRequest{Puts: newPuts(2, spec), IsAtomic: true})
+		require.Len(t, h.store.cameras, 1)
+		results = h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: newPuts(2, spec), IsAtomic: true})
 		require.False(t, results[0].IsNotApplied)
-		require.Len(t, h.cameras, 3)
+		require.Len(t, h.store.cameras, 3)
 	})
 }

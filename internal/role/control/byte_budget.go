@@ -18,8 +18,8 @@ type domainBucket struct {
 // computeBudgetExpiry returns the expiry time of a cluster without a retention: the earliest after which the held and
 // unexpired video fits the cluster's limit, or fits one failure domain's limit without its third copies. The other
 // domains never get more than one copy's share of the cluster's limit, so they have space for their copy of new video.
-func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
-	limit := int64(c.computeDiskSpaceLimit())
+func (e *spaceEstimator) computeBudgetExpiry() (expiryTime clock.Time) {
+	limit := int64(e.computeDiskSpaceLimit())
 	if limit == 0 {
 		return 0
 	}
@@ -29,18 +29,18 @@ func (c *controller) computeBudgetExpiry() (expiryTime clock.Time) {
 	addBytes := func(domain string, bytes int64) {
 		totalBytes, domainBytes[domain] = totalBytes+bytes, domainBytes[domain]+bytes
 	}
-	for name, report := range c.listRecordReports() {
-		addBytes(c.nodes[name].GetFailureDomain(), report.HeldBytes)
+	for name, report := range e.listRecordReports() {
+		addBytes(e.store.nodes[name].GetFailureDomain(), report.HeldBytes)
 	}
-	for name, report := range c.listStayingReports() {
-		domain := c.nodes[name].GetFailureDomain()
-		for _, bucket := range c.listUsage(map[string]*cluster.RecordReport{name: report}, c.header.Settings.ExpiryTime) {
+	for name, report := range e.listStayingReports() {
+		domain := e.store.nodes[name].GetFailureDomain()
+		for _, bucket := range e.listUsage(map[string]*cluster.RecordReport{name: report}, e.store.header.Settings.ExpiryTime) {
 			buckets = append(buckets, domainBucket{bucket, domain})
 			addBytes(domain, bucket.Bytes)
 		}
 	}
 	slices.SortFunc(buckets, func(a, b domainBucket) int { return cmp.Compare(a.End, b.End) })
-	domainLimits := computeDomainLimits(c.listPermanentNodes())
+	domainLimits := computeDomainLimits(e.store.listPermanentNodes())
 	fitsOneDomain := func() bool {
 		for domain, domainLimit := range domainLimits {
 			// Video outside the domain is a second or third copy, so two copies of all take at least the greater of these.
@@ -84,18 +84,18 @@ func computeSubsetLimit(nodes map[string]cluster.Node) float64 {
 
 // computeDiskSpaceLimit returns the space that admission allows. Like a node that is down, a failed or missing disk
 // first takes the space that is in reserve, because the expiry time cannot move back when it returns.
-func (c *controller) computeDiskSpaceLimit() float64 {
+func (e *spaceEstimator) computeDiskSpaceLimit() float64 {
 	var workingBytes float64
 	hasFailedDisk := false
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+	for _, node := range e.store.getLayout().ListNodes(cluster.RoleRecord) {
 		if !node.IsLeaving() {
 			workingBytes += float64(node.Capacity.DiskBytes)
 			hasFailedDisk = hasFailedDisk || node.Capacity.HasFailedDisk
 		}
 	}
-	limit := computeSubsetLimit(c.listPermanentNodes())
+	limit := computeSubsetLimit(e.store.listPermanentNodes())
 	if hasFailedDisk {
-		return max(limit, min(c.header.Retention.DiskSpaceLimit, workingBytes))
+		return max(limit, min(e.store.header.Retention.DiskSpaceLimit, workingBytes))
 	}
 	return limit
 }

@@ -17,14 +17,14 @@ func checkCameraPrecondition(put controlclient.CameraPut, camera *cluster.Camera
 }
 
 // checkRequestPrecondition evaluates the Expected of a removal or a disarm.
-func (c *controller) checkRequestPrecondition(request *controlclient.Request) *controlclient.Error {
+func (c *cameraService) checkRequestPrecondition(request *controlclient.Request) *controlclient.Error {
 	var target controlclient.CameraRequest
 	if request.RemoveCamera != nil {
 		target = *request.RemoveCamera
 	} else if request.DisarmZone != nil {
 		target.Camera, target.Expected = request.DisarmZone.Camera, request.DisarmZone.Expected
 	}
-	camera, _ := c.copyCamera(target.Camera) // The zero value declares that it does not exist.
+	camera, _ := c.store.copyCamera(target.Camera) // The zero value declares that it does not exist.
 	return checkDeclaration(target.Camera, &camera, target.Expected)
 }
 

@@ -17,29 +17,32 @@ import (
 
 const maxBitrateMbps = 100_000
 
-// copyCamera returns a shallow copy of a stored camera for storeCamera.
-func (c *controller) copyCamera(id string) (cluster.Camera, *controlclient.Error) {
-	if camera := c.cameras[id]; camera != nil {
-		return *camera, nil
-	}
-	return cluster.Camera{}, controlclient.ErrNotFound.WithMessage("camera %q does not exist", id)
-}
-
-// admission is the running total of one PutCameras request, which a dry run does not store.
-type admission struct {
+// admissionTotal is the running total of one PutCameras request, which a dry run does not store.
+type admissionTotal struct {
 	demand             placement.Demand
 	cameraCount        int
 	isStorageSaturated bool
 }
 
-func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []controlclient.PutResult {
+// cameraService admits, changes and removes cameras.
+type cameraService struct {
+	store   *stateStore
+	monitor *monitor
+	clock   *clock.Clock
+	metrics *metrics
+	planner *planner.State
+	space   *spaceEstimator
+	holds   *holdService
+}
+
+func (c *cameraService) putCameras(request *controlclient.PutCamerasRequest) []controlclient.PutResult {
 	if request.IsAtomic && !request.DryRun {
 		results := c.putCameras(&controlclient.PutCamerasRequest{Puts: request.Puts, DryRun: true})
 		if controlclient.HasFailure(results) {
 			return controlclient.MarkNotApplied(results)
 		}
 	}
-	total := admission{demand: c.load.Total, cameraCount: len(c.cameras), isStorageSaturated: c.isStorageSaturated()}
+	total := admissionTotal{demand: c.store.load.Total, cameraCount: len(c.store.cameras), isStorageSaturated: c.space.isStorageSaturated()}
 	results := make([]controlclient.PutResult, len(request.Puts))
 	for index, put := range request.Puts {
 		result := c.admitCamera(put, &total)
@@ -47,8 +50,8 @@ func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []cont
 			defer c.reserveCamera(*result.Camera, result.Created)()
 		} else if result.Changed {
 			applyAssignment(result.Camera, planner.PlaceCamera(c.planner, result.Camera))
-			result.Camera.DeclaredRevision = c.markChanged(headerKey)
-			result.Camera.Revision = c.storeCamera(*result.Camera).Revision
+			result.Camera.DeclaredRevision = c.store.markChanged(headerKey)
+			result.Camera.Revision = c.store.storeCamera(*result.Camera).Revision
 		}
 		if result.Camera != nil {
 			result.Camera.Epochs = nil
@@ -62,13 +65,13 @@ func (c *controller) putCameras(request *controlclient.PutCamerasRequest) []cont
 
 // reserveCamera counts a camera of a dry run toward its capture node, until release is called. The planner learns only
 // of a new camera, because it would end the trial of a stored one.
-func (c *controller) reserveCamera(camera cluster.Camera, isNew bool) (release func()) {
+func (c *cameraService) reserveCamera(camera cluster.Camera, isNew bool) (release func()) {
 	if isNew {
 		applyAssignment(&camera, planner.PlaceCamera(c.planner, &camera))
 	}
-	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
+	c.store.load.ReplaceCamera(c.store.cameras[camera.ID], &camera)
 	return func() {
-		c.load.ReplaceCamera(&camera, c.cameras[camera.ID])
+		c.store.load.ReplaceCamera(&camera, c.store.cameras[camera.ID])
 		if isNew {
 			c.planner.SetCamera(&cluster.Camera{ID: camera.ID, RemovedAt: c.clock.Now()})
 		}
@@ -76,7 +79,7 @@ func (c *controller) reserveCamera(camera cluster.Camera, isNew bool) (release f
 }
 
 // admitCamera returns the camera that put results in, and adds its demand to total.
-func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) controlclient.PutResult {
+func (c *cameraService) admitCamera(put controlclient.CameraPut, total *admissionTotal) controlclient.PutResult {
 	if err := validateKey("camera id", put.ID); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
@@ -88,17 +91,17 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 	}
 	proposed := *total
 	proposed.demand = proposed.demand.Add(placement.GetTotalDemand(&put.Spec), 1)
-	camera, notFound := c.copyCamera(put.ID)
+	camera, notFound := c.store.copyCamera(put.ID)
 	if err := checkCameraPrecondition(put, &camera); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
-	if err := controlclient.CheckFieldVersions(c.header.Settings, &put.Spec); err != nil {
+	if err := controlclient.CheckFieldVersions(c.store.header.Settings, &put.Spec); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
 	result := controlclient.PutResult{Camera: &camera, Created: true}
 	switch {
 	case notFound != nil:
-		camera.ID, camera.AdmittedAt, camera.LastEpoch = put.ID, c.clock.Now(), c.header.LastDeletedEpoch
+		camera.ID, camera.AdmittedAt, camera.LastEpoch = put.ID, c.clock.Now(), c.store.header.LastDeletedEpoch
 		proposed.cameraCount++
 	case camera.RemovedAt != 0:
 		camera.Removals = append(slices.Clone(camera.Removals), clock.Interval{Start: camera.RemovedAt, End: c.clock.Now()})
@@ -112,7 +115,7 @@ func (c *controller) admitCamera(put controlclient.CameraPut, total *admission) 
 		err.Resource = resource
 		return controlclient.PutResult{Err: err}
 	}
-	if err := c.admitHoldsOfCamera(put.ID, &put.Spec, proposed.demand); err != nil {
+	if err := c.holds.admitHoldsOfCamera(put.ID, &put.Spec, proposed.demand); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
 	if put.KeepPassword {
@@ -142,9 +145,9 @@ func normalizeSpec(spec cluster.CameraSpec) cluster.CameraSpec {
 }
 
 // findShortage returns the resource for which admission refuses a camera, or "".
-func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed admission) (resource, reason string) {
-	if limit, isExhausted := c.getLayout().limits.FindExhausted(current.demand, proposed.demand); isExhausted {
-		if !current.isStorageSaturated && c.canDiskMeasurementAdmit(current.demand, proposed.demand) {
+func (c *cameraService) findShortage(spec *cluster.CameraSpec, current, proposed admissionTotal) (resource, reason string) {
+	if limit, isExhausted := c.space.getLimits().FindExhausted(current.demand, proposed.demand); isExhausted {
+		if !current.isStorageSaturated && c.space.canDiskMeasurementAdmit(current.demand, proposed.demand) {
 			if timeLeft := c.monitor.requestDiskMeasurement(); timeLeft > 0 {
 				return limit.Name,
 					fmt.Sprintf("%s; the record nodes are measuring whether their disks sustain more: try again in %.0f s",
@@ -160,9 +163,9 @@ func (c *controller) findShortage(spec *cluster.CameraSpec, current, proposed ad
 	if proposed.cameraCount > max(current.cameraCount, controlclient.MaxCameraCount) {
 		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlclient.MaxCameraCount)
 	}
-	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+	for _, node := range c.store.getLayout().ListNodes(cluster.RoleCapture) {
 		if node.IsAvailable() && proposed.demand.CameraCount > current.demand.CameraCount {
-			resource = c.load.FindExhaustedResource(node, spec)
+			resource = c.store.load.FindExhaustedResource(node, spec)
 			if resource == "" {
 				break
 			}
@@ -190,8 +193,8 @@ func describeLimit(limit placement.Limit, demand placement.Demand) string {
 		limit.Name, format(limit.GetUsage(demand)), format(limit.Amount), slack)
 }
 
-func (c *controller) removeCamera(id string) *controlclient.Error {
-	camera, err := c.copyCamera(id)
+func (c *cameraService) removeCamera(id string) *controlclient.Error {
+	camera, err := c.store.copyCamera(id)
 	if err != nil {
 		return err
 	}
@@ -199,13 +202,13 @@ func (c *controller) removeCamera(id string) *controlclient.Error {
 		camera.RemovedAt, camera.Owner, camera.Standby, camera.Candidate, camera.DisarmedUntil = c.clock.Now(), "", "", "",
 			nil
 	}
-	camera.DeclaredRevision = c.markChanged(headerKey) // It outranks an admission that is recovered from a view later.
-	c.storeCamera(camera)
+	camera.DeclaredRevision = c.store.markChanged(headerKey) // It outranks an admission that is recovered from a view later.
+	c.store.storeCamera(camera)
 	return nil
 }
 
-func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlclient.Error {
-	camera, err := c.copyCamera(request.Camera)
+func (c *cameraService) disarmZone(request *controlclient.DisarmRequest) *controlclient.Error {
+	camera, err := c.store.copyCamera(request.Camera)
 	if err != nil {
 		return err
 	}
@@ -214,7 +217,7 @@ func (c *controller) disarmZone(request *controlclient.DisarmRequest) *controlcl
 			lastZone)
 	}
 	camera.DisarmZone(request.Zone, c.clock.Now(), request.Until)
-	camera.DeclaredRevision = c.markChanged(headerKey)
-	c.storeCamera(camera)
+	camera.DeclaredRevision = c.store.markChanged(headerKey)
+	c.store.storeCamera(camera)
 	return nil
 }

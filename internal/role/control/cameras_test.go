@@ -18,7 +18,7 @@ func TestSaturatedDisksRefuseOnlyNewDemand(t *testing.T) {
 			h.advanceTime(time.Second)
 		}
 		offerCamera := func(id string) *controlclient.Error {
-			return h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: id, Spec: spec}}})[0].Err
+			return h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: id, Spec: spec}}})[0].Err
 		}
 		setSaturated("record-0", true)
 		require.Nil(t, offerCamera("admitted"))

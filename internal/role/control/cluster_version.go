@@ -1,6 +1,7 @@
 package control
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,14 @@ type versionGate struct {
 type versionRefusal struct {
 	formatVersion int
 	refusedAt     time.Time
+}
+
+// versionService raises the cluster version.
+type versionService struct {
+	store       *stateStore
+	monitor     *monitor
+	logger      *slog.Logger
+	listMembers func() map[string]bool
 }
 
 // checkRegistration returns ErrDuplicate for an older node, because that is the code on which bb87e2b exits with the
@@ -74,28 +83,28 @@ func (m *monitor) listVersionRefusals() map[string]versionRefusal {
 
 // raiseClusterVersion stores the version of this build once every node has it. A node that is down counts, since it can
 // return, and so does a raft member that has not registered, since it can become the leader.
-func (c *controller) raiseClusterVersion() {
-	if c.header.Settings.HasClusterVersion(cluster.FormatVersion) || c.header.isRestoring() || c.header.IsRecoveryUnmerged {
+func (v *versionService) raiseClusterVersion() {
+	if v.store.header.Settings.HasClusterVersion(cluster.FormatVersion) || v.store.header.isRestoring() || v.store.header.IsRecoveryUnmerged {
 		return // A state that is being recovered may lack nodes.
 	}
-	isRemoved := func(name string) bool { return c.nodes[name].State == cluster.NodeRemoved }
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(c.nodes)), maps.Keys(c.listMembers())) {
-		if c.nodes[name].FormatVersion < cluster.FormatVersion && !isRemoved(name) {
+	isRemoved := func(name string) bool { return v.store.nodes[name].State == cluster.NodeRemoved }
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(v.store.nodes)), maps.Keys(v.listMembers())) {
+		if v.store.nodes[name].FormatVersion < cluster.FormatVersion && !isRemoved(name) {
 			return
 		}
 	}
-	if c.monitor.tryRaiseClusterVersion(cluster.FormatVersion, isRemoved) {
-		c.adoptClusterVersion(cluster.FormatVersion)
+	if v.monitor.tryRaiseClusterVersion(cluster.FormatVersion, isRemoved) {
+		v.adoptClusterVersion(cluster.FormatVersion)
 	}
 }
 
 // adoptClusterVersion stores version, which every node has or a lost state had, unless the stored one is as high.
-func (c *controller) adoptClusterVersion(version int) {
-	if !c.header.Settings.HasClusterVersion(version) {
-		c.markChanged(headerKey)
-		c.header.Settings.ClusterVersion = version
-		c.monitor.setClusterVersion(version)
-		c.logger.Info("the cluster version is raised", "cluster_version", version)
+func (v *versionService) adoptClusterVersion(version int) {
+	if !v.store.header.Settings.HasClusterVersion(version) {
+		v.store.markChanged(headerKey)
+		v.store.header.Settings.ClusterVersion = version
+		v.monitor.setClusterVersion(version)
+		v.logger.Info("the cluster version is raised", "cluster_version", version)
 	}
 }
 
@@ -108,10 +117,10 @@ func checkRecoveredVersion(version int) *controlclient.Error {
 		"format version %d: upgrade the control nodes", version, cluster.FormatVersion)
 }
 
-func (c *controller) addOutdatedNodeWarnings(status *statusBuilder) {
-	refusals := c.monitor.listVersionRefusals()
+func (v *versionService) addOutdatedNodeWarnings(status *statusBuilder) {
+	refusals := v.monitor.listVersionRefusals()
 	for _, name := range slices.Sorted(maps.Keys(refusals)) {
 		status.addWarning("node_outdated", name, "%s has format version %d and the cluster has version %d, so it is "+
-			"refused: upgrade or stop it", name, refusals[name].formatVersion, c.header.Settings.GetClusterVersion())
+			"refused: upgrade or stop it", name, refusals[name].formatVersion, v.store.header.Settings.GetClusterVersion())
 	}
 }

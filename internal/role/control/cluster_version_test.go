@@ -12,7 +12,7 @@ import (
 
 // loadStateOfVersion2 elects a leader on the state that bb87e2b would have stored.
 func (h *harness) loadStateOfVersion2() {
-	loaded := h.clone()
+	loaded := h.store.clone()
 	loaded.header.Settings.ClusterVersion = 0
 	for name, heartbeat := range h.running {
 		node := loaded.nodes[name]
@@ -23,31 +23,31 @@ func (h *harness) loadStateOfVersion2() {
 }
 
 func (h *harness) getHeaderFormat() byte {
-	entry, err := h.encodeEntry(headerKey)
+	entry, err := h.store.encodeEntry(headerKey)
 	require.NoError(h.t, err)
 	return entry.Value[0]
 }
 
 func TestClusterVersionRisesOnceEveryNodeHasIt(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
-		require.Equal(t, cluster.FormatVersion, h.header.Settings.GetClusterVersion(), "a new cluster")
+		require.Equal(t, cluster.FormatVersion, h.store.header.Settings.GetClusterVersion(), "a new cluster")
 		h.loadStateOfVersion2()
 		delete(h.running, "record-2")
 		h.startNode("capture-0", cluster.RoleCapture)
 		h.startNode("record-0", cluster.RoleRecord)
 		h.startNode("record-1", cluster.RoleRecord)
 		h.advanceTime(time.Minute)
-		require.Equal(t, cluster.FormatVersion2, h.header.Settings.GetClusterVersion(), "record-2 is down and can return")
+		require.Equal(t, cluster.FormatVersion2, h.store.header.Settings.GetClusterVersion(), "record-2 is down and can return")
 		require.EqualValues(t, formatVersion, h.getHeaderFormat(), "bb87e2b must read it")
 
-		h.listMembers = func() map[string]bool { return map[string]bool{"control-1": true} }
+		h.version.listMembers = func() map[string]bool { return map[string]bool{"control-1": true} }
 		h.startNode("record-2", cluster.RoleRecord)
 		h.advanceTime(2 * time.Second)
-		require.Equal(t, cluster.FormatVersion2, h.header.Settings.GetClusterVersion(), "control-1 has not registered")
+		require.Equal(t, cluster.FormatVersion2, h.store.header.Settings.GetClusterVersion(), "control-1 has not registered")
 		h.startNode("control-1", cluster.RoleControl)
 		h.advanceTime(2 * time.Second)
 		for _, role := range []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleGateway} {
-			require.True(t, projectSettings(h.header.Settings, role).HasClusterVersion(cluster.FormatVersion), role)
+			require.True(t, projectSettings(h.store.header.Settings, role).HasClusterVersion(cluster.FormatVersion), role)
 		}
 		require.EqualValues(t, cluster.FormatVersion, h.getHeaderFormat(), "bb87e2b must refuse it")
 	})
@@ -57,12 +57,12 @@ func TestRegistrationThatIsNotStoredYetKeepsTheClusterVersion(t *testing.T) {
 	runHarness(t, 1, 0, 0, func(t *testing.T, h *harness) {
 		h.loadStateOfVersion2()
 		h.monitor.recordHeartbeat(h.startNode("capture-0", cluster.RoleCapture))
-		h.reconcileNodes()
+		h.members.reconcileNodes()
 		heartbeat := h.startNode("gateway-0", cluster.RoleGateway)
 		heartbeat.Registration.FormatVersion = cluster.FormatVersion2
 		require.Nil(t, h.monitor.recordHeartbeat(heartbeat).Err)
 		h.runMaintenance()
-		require.Equal(t, cluster.FormatVersion2, h.header.Settings.GetClusterVersion())
+		require.Equal(t, cluster.FormatVersion2, h.store.header.Settings.GetClusterVersion())
 	})
 }
 
@@ -75,7 +75,7 @@ func TestNodeBelowTheClusterVersionIsRefusedByName(t *testing.T) {
 		}
 		require.ErrorContains(t, register(cluster.FormatVersion2), `node "gateway-0" has format version 2`)
 		h.advanceTime(time.Second)
-		require.NotContains(t, h.nodes, "gateway-0")
+		require.NotContains(t, h.store.nodes, "gateway-0")
 		require.Contains(t, h.listWarningCodes(), "node_outdated")
 
 		delete(h.running, "gateway-0")
@@ -107,7 +107,7 @@ func TestRecoveredStateReturnsTheClusterVersion(t *testing.T) {
 				require.ErrorIs(t, h.executeRequest(buildRequest(cluster.FormatVersion+1)).Err, controlclient.ErrConflict)
 				for _, version := range []int{cluster.FormatVersion, 0} {
 					require.Nil(t, h.executeRequest(buildRequest(version)).Err)
-					require.Equal(t, cluster.FormatVersion, h.header.Settings.GetClusterVersion())
+					require.Equal(t, cluster.FormatVersion, h.store.header.Settings.GetClusterVersion())
 				}
 				require.NotNil(t, h.monitor.recordHeartbeat(h.running["capture-0"]).Err)
 			})

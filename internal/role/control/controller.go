@@ -1,193 +1,145 @@
 package control
 
 import (
-	"log/slog"
 	"maps"
-	"slices"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/role/control/consensus"
-	"github.com/faircam/faircam/internal/role/control/placement"
-	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
-// maxSkippedRanges bounds header.Skipped.
-const maxSkippedRanges = 32
-
-// controller is the leader's copy of the state, with the decisions that change it. It is single-threaded
-// and does no I/O: the leader commits what takeEntries returns.
+// controller makes the leader's decisions. It is single-threaded and does no I/O: the leader commits what
+// stateStore.takeEntries returns. It only dispatches requests and periodic work to the services below, each of which
+// depends on earlier ones only.
 type controller struct {
-	state
-	config      Config
-	clock       *clock.Clock
-	logger      *slog.Logger
-	monitor     *monitor
-	metrics     *metrics
-	listMembers func() map[string]bool
+	store           *stateStore
+	version         *versionService
+	sharedDocuments *documentService
+	access          *accessCopier
+	recovery        *recoveryGuard
+	space           *spaceEstimator
+	retention       *retentionPolicy
+	holds           *holdService
+	auditor         *lossAuditor
+	merger          *stateMerger
+	admission       *cameraService
+	nodesets        *nodesetPolicy
+	epochs          *epochService
+	eventGroup      *eventGroupService
+	members         *nodeService
+	owners          *ownerAssigner
+	reporter        *statusReporter
 
-	changedKeys map[string]struct{} // since the last commit
-	changeCount int                 // calls of markChanged
-	load        *placement.Load
-	planner     *planner.State
-	layout      *layout // nil after a node changed
-	lastScan    time.Time
-	deletion    deletionState
-	epochGuard  lostEpochGuard
-	// oneDomainUntil is set by checkStalledDomain.
-	oneDomainUntil time.Time
-	// hasPendingWork is set when a scan stopped at its rate limit.
-	hasPendingWork bool
+	metrics  *metrics
+	lastScan time.Time
 }
 
-// layout caches what depends only on the nodes.
-type layout struct {
-	*placement.Topology
-	limits        placement.Limits
-	recordSubsets map[string][]placement.Member
-}
-
+// newController opens the leader's first transaction on loaded.
 func newController(loaded state, config Config, monitor *monitor, metrics *metrics,
 	listMembers func() map[string]bool) *controller {
-	c := &controller{
-		state: loaded, config: config, clock: monitor.clock, logger: monitor.logger, monitor: monitor, metrics: metrics,
-		listMembers: listMembers, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
-		planner: planner.NewState(),
-	}
-	for _, node := range c.nodes { // The layout omits removed nodes, whose failure only the planner can detect.
-		if node.Role == cluster.RoleCapture {
-			c.planner.SetNode(node)
-		}
-	}
-	for _, camera := range c.cameras {
-		c.load.ReplaceCamera(nil, camera)
-		c.planner.SetCamera(camera)
-	}
-	lastRevision := c.header.Revision
-	skipped := c.header.Skipped[max(0, len(c.header.Skipped)-maxSkippedRanges+1):]
-	c.header.Skipped = append(slices.Clone(skipped), revisionRange{
-		After: lastRevision, Before: c.markChanged(headerKey), Generation: c.header.Settings.Generation,
-	})
+	c := buildController(newStateStore(loaded, monitor.clock), config, monitor, metrics, listMembers)
+	header := &c.store.header
+	lastRevision := c.store.startLeaderRange()
 	if lastRevision == 0 && (config.restoreGeneration != 0 || config.controlGeneration != 0) {
-		c.suspendCredentials(config.restoreGeneration)
+		c.recovery.suspendCredentials(config.restoreGeneration)
 	} else if lastRevision == 0 {
-		c.header.Settings.ClusterVersion = cluster.FormatVersion
+		header.Settings.ClusterVersion = cluster.FormatVersion
 	}
-	monitor.setClusterVersion(c.header.Settings.GetClusterVersion())
-	if c.header.Settings.LeaderRevision == 0 { // The previous leader wrote no access copies.
-		c.removeDocument(accessBaselineCopyID)
+	monitor.setClusterVersion(header.Settings.GetClusterVersion())
+	if header.Settings.LeaderRevision == 0 { // The previous leader wrote no access copies.
+		c.store.removeDocument(accessBaselineCopyID)
 	}
-	c.initializeEpochGuard(lastRevision)
-	if settings := &c.header.Settings; settings.Generation != config.controlGeneration {
+	c.recovery.initializeEpochGuard(lastRevision)
+	if settings := &header.Settings; settings.Generation != config.controlGeneration {
 		settings.ParentGeneration, settings.ParentRevision = settings.Generation, lastRevision
 	}
-	c.header.Settings.Generation = config.controlGeneration
-	c.header.Settings.RecordNodeCount = countRecordNodes(maps.Values(c.nodes))
-	c.initializeRetention(lastRevision)
-	monitor.expectNodes(c.nodes)
+	header.Settings.Generation = config.controlGeneration
+	header.Settings.RecordNodeCount = countRecordNodes(maps.Values(c.store.nodes))
+	c.retention.initializeRetention(lastRevision)
+	monitor.expectNodes(c.store.nodes)
 	return c
 }
 
-// markChanged adds key to the open transaction and returns the transaction's revision.
-func (c *controller) markChanged(key string) int64 {
-	if len(c.changedKeys) == 0 {
-		c.header.Revision = max(c.header.Revision+1, int64(c.clock.Now())/int64(time.Microsecond))
-		c.changedKeys[headerKey] = struct{}{}
+// buildController connects the services.
+func buildController(store *stateStore, config Config, monitor *monitor, metrics *metrics,
+	listMembers func() map[string]bool) *controller {
+	clock, logger, schedule, plannerState := monitor.clock, monitor.logger, newAuditSchedule(), newPlannerState(&store.state)
+	c := &controller{store: store, metrics: metrics}
+	c.version = &versionService{store: store, monitor: monitor, logger: logger, listMembers: listMembers}
+	c.sharedDocuments = &documentService{store: store}
+	c.access = &accessCopier{store: store, monitor: monitor}
+	c.recovery = &recoveryGuard{
+		store: store, monitor: monitor, clock: clock, logger: logger, config: config, listMembers: listMembers, access: c.access,
 	}
-	c.changedKeys[key] = struct{}{}
-	c.changeCount++
-	return c.header.Revision
-}
-
-// takeEntries ends the open transaction and returns its writes.
-func (c *controller) takeEntries() ([]consensus.Entry, error) {
-	entries := make([]consensus.Entry, 0, len(c.changedKeys))
-	for _, key := range slices.Sorted(maps.Keys(c.changedKeys)) {
-		entry, err := c.encodeEntry(key)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, entry)
+	c.space = &spaceEstimator{store: store, monitor: monitor, clock: clock}
+	c.retention = &retentionPolicy{
+		store: store, monitor: monitor, clock: clock, logger: logger, config: config, auditSchedule: schedule, space: c.space,
 	}
-	c.changedKeys = map[string]struct{}{}
-	return entries, nil
-}
-
-// storeCamera stores a camera. The caller must have cloned any slice or map that it changed.
-func (c *controller) storeCamera(camera cluster.Camera) *cluster.Camera {
-	camera.DeclaredRevision = camera.GetDeclaredRevision()
-	camera.Revision = c.markChanged(cameraPrefix + camera.ID)
-	if hasListedChange(c.cameras[camera.ID], &camera) {
-		c.header.ListedRevision = camera.Revision
+	c.holds = &holdService{
+		store: store, clock: clock, auditSchedule: schedule, access: c.access, space: c.space, storedRevisions: map[string]int64{},
 	}
-	requestSourceSeal(&camera, c.cameras[camera.ID])
-	c.load.ReplaceCamera(c.cameras[camera.ID], &camera)
-	c.planner.SetCamera(&camera)
-	c.updatePages(c.cameras[camera.ID], &camera)
-	c.replaceHolds(c.cameras[camera.ID], &camera)
-	c.cameras[camera.ID] = &camera
-	c.deleteAddedFields(camera.ID)
-	return &camera
-}
-
-// hasListedChange reports whether gateways list camera differently from stored, which may be nil, apart from live state.
-func hasListedChange(stored, camera *cluster.Camera) bool {
-	return stored == nil || stored.DeclaredRevision != camera.DeclaredRevision || !slices.Equal(stored.Losses, camera.Losses) ||
-		!slices.EqualFunc(stored.Holds, camera.Holds, func(a, b cluster.Hold) bool {
-			return a.ID == b.ID && a.IsPending == b.IsPending
-		})
-}
-
-func (c *controller) deleteCamera(id string) {
-	c.header.ListedRevision = c.markChanged(cameraPrefix + id)
-	c.load.ReplaceCamera(c.cameras[id], nil)
-	c.updatePages(c.cameras[id], nil)
-	delete(c.cameras, id)
-	c.deleteAddedFields(id)
-}
-
-func (c *controller) storeNode(node cluster.Node) {
-	node.StateRevision = node.GetStateRevision()
-	node.Revision = c.markChanged(nodePrefix + node.Name)
-	c.applyRetentionFlag(c.nodes[node.Name], node)
-	c.nodes[node.Name] = node
-	c.layout, c.hasPendingWork = nil, true
-	if node.Role == cluster.RoleCapture {
-		c.planner.SetNode(node)
+	c.auditor = &lossAuditor{
+		store: store, monitor: monitor, clock: clock, logger: logger, auditSchedule: schedule, access: c.access,
+		recovery: c.recovery, retention: c.retention, space: c.space,
 	}
-	if node.Role == cluster.RoleRecord {
-		c.header.Settings.RecordNodeCount = countRecordNodes(maps.Values(c.nodes))
+	c.merger = &stateMerger{
+		store: store, monitor: monitor, clock: clock, logger: logger, auditSchedule: schedule, sharedDocuments: c.sharedDocuments,
+		access: c.access, recovery: c.recovery, retention: c.retention, version: c.version,
 	}
-}
-
-func (c *controller) getLayout() *layout {
-	if c.layout == nil {
-		topology := placement.NewTopology(maps.Clone(c.nodes))
-		c.layout = &layout{
-			Topology: topology, limits: c.reserveHeldSpace(topology.ComputeLimits(c.header.Settings.Retention)),
-			recordSubsets: map[string][]placement.Member{},
+	c.admission = &cameraService{
+		store: store, monitor: monitor, clock: clock, metrics: metrics, planner: plannerState, space: c.space, holds: c.holds,
+	}
+	c.nodesets = &nodesetPolicy{store: store, monitor: monitor, clock: clock, logger: logger, config: config}
+	c.epochs = &epochService{store: store, clock: clock, recovery: c.recovery, auditor: c.auditor, nodesets: c.nodesets}
+	c.eventGroup = &eventGroupService{store: store, monitor: monitor, clock: clock, logger: logger}
+	c.members = &nodeService{
+		store: store, monitor: monitor, clock: clock, logger: logger, listMembers: listMembers, planner: plannerState,
+		recovery: c.recovery, space: c.space, eventGroup: c.eventGroup,
+	}
+	c.owners = &ownerAssigner{
+		store: store, monitor: monitor, clock: clock, logger: logger, metrics: metrics, planner: plannerState,
+		nodesets: c.nodesets, members: c.members,
+	}
+	c.reporter = &statusReporter{
+		store: store, monitor: monitor, clock: clock, listMembers: listMembers, planner: plannerState, recovery: c.recovery,
+		retention: c.retention, space: c.space, auditor: c.auditor, owners: c.owners, members: c.members,
+		eventGroup: c.eventGroup, version: c.version,
+	}
+	store.onCameraStored = plannerState.SetCamera
+	store.onNodeStored = func(previous, next cluster.Node) {
+		c.retention.applyRetentionFlag(previous, next)
+		if next.Role == cluster.RoleCapture {
+			plannerState.SetNode(next)
 		}
 	}
-	return c.layout
+	return c
 }
 
 // runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
 func (c *controller) runMaintenance() {
-	c.raiseClusterVersion()
-	c.updateEventGroup()
-	if !c.mayLackEpochs() { // The record nodes have also returned the access copies that the state may have lacked.
-		c.storeAccessBaseline()
+	c.version.raiseClusterVersion()
+	c.eventGroup.updateEventGroup()
+	if !c.recovery.mayLackEpochs() { // The record nodes have also returned the access copies that the state may have lacked.
+		c.access.storeAccessBaseline()
 	}
-	c.migrateAddedFields()
-	c.completeDecommissions()
+	c.store.migrateAddedFields()
+	c.members.completeDecommissions()
 	c.maintainRetention()
-	c.deleteExpiredReceipts()
-	if c.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
-		c.hasPendingWork, c.lastScan = false, time.Now()
-		c.deleteRemovedNodes()
-		c.reassignOrphanedEpochs()
-		c.markOutdatedNodesets()
-		c.metrics.publishStatus(c.buildStatus())
+	c.store.deleteExpiredReceipts()
+	if c.store.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
+		c.store.hasPendingWork, c.lastScan = false, time.Now()
+		c.members.deleteRemovedNodes()
+		c.epochs.reassignOrphanedEpochs()
+		c.nodesets.markOutdatedNodesets()
+		c.metrics.publishStatus(c.reporter.buildStatus())
+	}
+}
+
+// maintainRetention runs once per maintenanceInterval.
+func (c *controller) maintainRetention() {
+	c.retention.enforceClockFloor()
+	c.holds.noteStoredRevisions(c.space.listRecordReports())
+	c.space.updateDiskSpace()
+	if auditedUntil, isAudited := c.auditor.runAudits(); isAudited {
+		c.retention.advanceExpiry(auditedUntil)
 	}
 }

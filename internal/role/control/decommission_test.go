@@ -19,9 +19,9 @@ func TestCaptureNodeIsRemovedOnlyOnceItsVideoIsStoredOrGivenUp(t *testing.T) {
 		},
 		"given up": func(h *harness) {
 			delete(h.running, "capture-0")
-			h.electLeader(h.clone())
+			h.electLeader(h.store.clone())
 			h.advanceTime(time.Minute)
-			require.Equal(h.t, cluster.NodeDecommissioning, h.nodes["capture-0"].State, "silence is no evidence")
+			require.Equal(h.t, cluster.NodeDecommissioning, h.store.nodes["capture-0"].State, "silence is no evidence")
 			h.changeNodeState("capture-0", cluster.NodeDecommissioning)
 		},
 	} {
@@ -30,37 +30,37 @@ func TestCaptureNodeIsRemovedOnlyOnceItsVideoIsStoredOrGivenUp(t *testing.T) {
 			heartbeat.Report.Evacuated, heartbeat.Report.UnstoredBytes = false, 500
 			h.changeNodeState("capture-0", cluster.NodeDecommissioning)
 			h.advanceTime(time.Minute)
-			require.Equal(t, cluster.NodeDecommissioning, h.nodes["capture-0"].State, name)
-			require.EqualValues(t, 500, h.getDecommissionProgress(h.nodes["capture-0"]).RemainingBytes, name)
+			require.Equal(t, cluster.NodeDecommissioning, h.store.nodes["capture-0"].State, name)
+			require.EqualValues(t, 500, h.members.getDecommissionProgress(h.store.nodes["capture-0"]).RemainingBytes, name)
 			finish(h)
 			h.advanceTime(2 * time.Second)
-			require.Equal(t, cluster.NodeRemoved, h.nodes["capture-0"].State, name)
+			require.Equal(t, cluster.NodeRemoved, h.store.nodes["capture-0"].State, name)
 		})
 	}
 }
 
 func TestDecommissionLeavesRoomForHolds(t *testing.T) {
 	runHarness(t, 1, 4, 4, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{}) // 7.9 camera-hours, and then 5.3
-		require.Nil(t, h.checkRemainingCapacity(h.nodes["record-0"], false))
-		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+		require.Nil(t, h.space.checkRemainingCapacity(h.store.nodes["record-0"], false))
+		require.Nil(t, h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
 			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(3 * time.Hour)},
 		}}))
-		require.ErrorContains(t, h.checkRemainingCapacity(h.nodes["record-0"], false), "disk_space")
+		require.ErrorContains(t, h.space.checkRemainingCapacity(h.store.nodes["record-0"], false), "disk_space")
 	})
 }
 
 func TestDecommissionLeavesRoomForTheVideoOfRemovedCameras(t *testing.T) {
 	runHarness(t, 1, 5, 1, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.reportRecentVideo(6e9, time.Hour) // 30 GB, of which the camera's reservation explains 3.6 GB
 		request := &controlclient.NodeStateRequest{Node: "record-0", State: cluster.NodeDecommissioning}
-		require.Nil(t, h.setNodeState(request))
+		require.Nil(t, h.members.setNodeState(request))
 		request.Node = "record-1"
-		require.ErrorContains(t, h.setNodeState(request), "disk_space")
+		require.ErrorContains(t, h.members.setNodeState(request), "disk_space")
 		request.IsForced = true
-		require.Nil(t, h.setNodeState(request))
+		require.Nil(t, h.members.setNodeState(request))
 	})
 }
 
@@ -77,7 +77,7 @@ func TestRecordNodesAreRemovedOnlyOnceTheirEventsAreCopied(t *testing.T) {
 		finishCopy := func() {
 			for _, heartbeat := range h.running {
 				if report := heartbeat.Report.Record; report != nil {
-					report.Events.CopiedVersion = controlclient.DecodeEventGroup(h.documents[eventGroupID]).Version
+					report.Events.CopiedVersion = controlclient.DecodeEventGroup(h.store.documents[eventGroupID]).Version
 				}
 			}
 			h.advanceTime(stablePeriod)
@@ -85,7 +85,7 @@ func TestRecordNodesAreRemovedOnlyOnceTheirEventsAreCopied(t *testing.T) {
 		requireState := func(expected cluster.NodeState, names ...string) {
 			t.Helper()
 			for _, name := range names {
-				require.Equal(t, expected, h.nodes[name].State, name)
+				require.Equal(t, expected, h.store.nodes[name].State, name)
 			}
 		}
 		startNodes("old-0", "old-1")
@@ -95,7 +95,7 @@ func TestRecordNodesAreRemovedOnlyOnceTheirEventsAreCopied(t *testing.T) {
 		h.changeNodeState("old-1", cluster.NodeDecommissioning)
 		h.advanceTime(time.Minute)
 		requireState(cluster.NodeDecommissioning, "old-0", "old-1")
-		require.ElementsMatch(t, []string{"new-0", "new-1"}, h.getDecommissionProgress(h.nodes["old-0"]).WaitingFor)
+		require.ElementsMatch(t, []string{"new-0", "new-1"}, h.members.getDecommissionProgress(h.store.nodes["old-0"]).WaitingFor)
 		finishCopy()
 		requireState(cluster.NodeRemoved, "old-0", "old-1")
 	})
@@ -104,7 +104,7 @@ func TestRecordNodesAreRemovedOnlyOnceTheirEventsAreCopied(t *testing.T) {
 func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
 	requireWaiting := func(h *harness) {
 		h.advanceTime(time.Minute)
-		require.Equal(h.t, cluster.NodeDecommissioning, h.nodes["gateway-0"].State)
+		require.Equal(h.t, cluster.NodeDecommissioning, h.store.nodes["gateway-0"].State)
 	}
 	for name, finish := range map[string]func(*harness, *cluster.NodeReport){
 		"stored": func(h *harness, report *cluster.NodeReport) {
@@ -119,7 +119,7 @@ func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
 		},
 		"given up under a new leader": func(h *harness, _ *cluster.NodeReport) {
 			delete(h.running, "gateway-0")
-			h.electLeader(h.clone())
+			h.electLeader(h.store.clone())
 			requireWaiting(h)
 			h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
 		},
@@ -131,9 +131,9 @@ func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
 		"earlier release": func(h *harness, report *cluster.NodeReport) {
 			heartbeat := h.running["gateway-0"]
 			delete(h.running, "gateway-0")
-			h.electLeader(h.clone())
+			h.electLeader(h.store.clone())
 			h.advanceTime(3 * time.Second)
-			require.Equal(h.t, cluster.NodeDecommissioning, h.nodes["gateway-0"].State, "the new leader has no report")
+			require.Equal(h.t, cluster.NodeDecommissioning, h.store.nodes["gateway-0"].State, "the new leader has no report")
 			h.running["gateway-0"], report.Gateway = heartbeat, nil
 		},
 	} {
@@ -145,7 +145,7 @@ func TestGatewayIsRemovedOnlyOnceItsEventsAreStoredOrGivenUp(t *testing.T) {
 			requireWaiting(h)
 			finish(h, report)
 			h.advanceTime(10 * time.Second)
-			require.Equal(t, cluster.NodeRemoved, h.nodes["gateway-0"].State, name)
+			require.Equal(t, cluster.NodeRemoved, h.store.nodes["gateway-0"].State, name)
 		})
 	}
 }
@@ -154,14 +154,14 @@ func TestNewLeaderNoticesThatARemovedCaptureNodeStops(t *testing.T) {
 	runHarness(t, 3, 2, 4, func(t *testing.T, h *harness) {
 		h.changeNodeState("capture-0", cluster.NodeDecommissioning)
 		h.advanceTime(time.Minute)
-		h.electLeader(h.clone())
+		h.electLeader(h.store.clone())
 		h.advanceTime(time.Minute)
 		require.Contains(t, h.listWarningCodes(), "removed_node_running")
-		require.Zero(t, h.load.GetCameraCount("capture-0"))
+		require.Zero(t, h.store.load.GetCameraCount("capture-0"))
 		delete(h.running, "capture-0")
 		h.advanceTime(time.Minute)
 		require.NotContains(t, h.listWarningCodes(), "removed_node_running")
-		require.NotZero(t, h.nodes["capture-0"].DownSince)
+		require.NotZero(t, h.store.nodes["capture-0"].DownSince)
 	})
 }
 
@@ -170,9 +170,9 @@ func TestGatewayThatFailedWithTheLeaderNeedsOneDecommission(t *testing.T) {
 		h.startNode("gateway-0", cluster.RoleGateway)
 		h.advanceTime(time.Second)
 		delete(h.running, "gateway-0")
-		h.electLeader(h.clone())
+		h.electLeader(h.store.clone())
 		h.changeNodeState("gateway-0", cluster.NodeDecommissioning)
 		h.advanceTime(10 * time.Second)
-		require.Equal(t, cluster.NodeRemoved, h.nodes["gateway-0"].State)
+		require.Equal(t, cluster.NodeRemoved, h.store.nodes["gateway-0"].State)
 	})
 }

@@ -8,12 +8,12 @@ import (
 
 // countStrandedLanes returns the number of cameras whose analysis would stop without a draining or decommissioning
 // detect node, because no active one works.
-func (c *controller) countStrandedLanes(leaving cluster.Node) (count int) {
+func (n *nodeService) countStrandedLanes(leaving cluster.Node) (count int) {
 	if leaving.Role != cluster.RoleDetect || leaving.State == cluster.NodeActive || leaving.State == cluster.NodeRemoved ||
-		leaving.DownSince != 0 || c.hasWorkingDetectNode() {
+		leaving.DownSince != 0 || n.hasWorkingDetectNode() {
 		return 0
 	}
-	for _, camera := range c.cameras {
+	for _, camera := range n.store.cameras {
 		if camera.RemovedAt == 0 && camera.Spec.SubURL != "" && camera.Spec.Detector != cluster.DetectorMotion {
 			count++
 		}
@@ -22,19 +22,19 @@ func (c *controller) countStrandedLanes(leaving cluster.Node) (count int) {
 }
 
 // hasWorkingDetectNode reports whether an active detect node sends heartbeats, and no capture node avoids it.
-func (c *controller) hasWorkingDetectNode() bool {
+func (n *nodeService) hasWorkingDetectNode() bool {
 	isAvoided := map[string]bool{}
-	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
+	for _, node := range n.store.getLayout().ListNodes(cluster.RoleCapture) {
 		// A capture node that can use no detect node says nothing about any one of them.
-		if health := c.monitor.getHealth(node.Name); health.isAlive() && health.report.Analysis != nil &&
+		if health := n.monitor.getHealth(node.Name); health.isAlive() && health.report.Analysis != nil &&
 			health.report.Analysis.UsableDetectCount > 0 {
 			for _, name := range health.report.Analysis.SlowDetectNodes {
 				isAvoided[name] = true
 			}
 		}
 	}
-	return slices.ContainsFunc(c.getLayout().ListNodes(cluster.RoleDetect), func(node cluster.Node) bool {
-		health := c.monitor.getHealth(node.Name)
+	return slices.ContainsFunc(n.store.getLayout().ListNodes(cluster.RoleDetect), func(node cluster.Node) bool {
+		health := n.monitor.getHealth(node.Name)
 		return node.IsAvailable() && health.isAlive() && !health.report.Stopping && !isAvoided[node.Name]
 	})
 }

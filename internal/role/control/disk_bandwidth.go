@@ -18,14 +18,14 @@ const (
 
 // isStorageSaturated reports whether at least half of the available record nodes have a saturated disk.
 // A write cache or a shared device makes the bandwidth that nodes declare too high (journal/disk-saturation.md).
-func (c *controller) isStorageSaturated() bool {
+func (e *spaceEstimator) isStorageSaturated() bool {
 	var availableCount, saturatedCount int
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
+	for _, node := range e.store.getLayout().ListNodes(cluster.RoleRecord) {
 		if !node.IsAvailable() {
 			continue
 		}
 		availableCount++
-		if report := c.monitor.getHealth(node.Name).report.Record; report != nil && report.IsSaturated {
+		if report := e.monitor.getHealth(node.Name).report.Record; report != nil && report.IsSaturated {
 			saturatedCount++
 		}
 	}
@@ -34,13 +34,13 @@ func (c *controller) isStorageSaturated() bool {
 
 // canDiskMeasurementAdmit reports whether faster disks would suffice for a refused change of the demand,
 // and a record node would measure its disks.
-func (c *controller) canDiskMeasurementAdmit(current, proposed placement.Demand) bool {
-	otherLimits := slices.DeleteFunc(slices.Clone(c.getLayout().limits), func(limit placement.Limit) bool {
+func (e *spaceEstimator) canDiskMeasurementAdmit(current, proposed placement.Demand) bool {
+	otherLimits := slices.DeleteFunc(slices.Clone(e.getLimits()), func(limit placement.Limit) bool {
 		return limit.Name == placement.DiskBandwidth
 	})
 	_, isExhausted := otherLimits.FindExhausted(current, proposed)
-	return !isExhausted && slices.ContainsFunc(c.getLayout().ListNodes(cluster.RoleRecord), func(node cluster.Node) bool {
-		report := c.monitor.getHealth(node.Name).report.Record
+	return !isExhausted && slices.ContainsFunc(e.store.getLayout().ListNodes(cluster.RoleRecord), func(node cluster.Node) bool {
+		report := e.monitor.getHealth(node.Name).report.Record
 		return node.IsAvailable() && report != nil && report.MeasuresBandwidth
 	})
 }

@@ -23,7 +23,7 @@ func (h *harness) setRecordCapacity(capacity cluster.Capacity, report cluster.Re
 // offerLargeCamera offers a camera of 10 MB/s.
 func (h *harness) offerLargeCamera() *controlclient.Error {
 	put := controlclient.CameraPut{ID: "large", Spec: cluster.CameraSpec{BitrateMbps: 80}}
-	return h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err
+	return h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err
 }
 
 func (h *harness) countMeasurementRequests() (count int) {

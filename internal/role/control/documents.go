@@ -5,13 +5,19 @@ import (
 	"cmp"
 
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
-func (c *controller) fetchDocument(request *controlclient.Document) (*controlclient.Document, *controlclient.Error) {
-	if raised := c.raiseGeneration(request); raised != nil {
+// documentService reads and writes the documents that gateways share.
+type documentService struct {
+	store *stateStore
+}
+
+func (d *documentService) fetchDocument(request *controlclient.Document) (*controlclient.Document, *controlclient.Error) {
+	if raised := d.raiseGeneration(request); raised != nil {
 		return raised, nil
 	}
-	if stored, exists := c.documents[getDocumentID(request)]; exists {
+	if stored, exists := d.store.documents[getDocumentID(request)]; exists {
 		return &stored, nil
 	}
 	return nil, controlclient.ErrNotFound.WithMessage("%s %q does not exist", request.Kind, request.Key)
@@ -25,50 +31,62 @@ func checkRevision(request *controlclient.Document, storedRevision int64) *contr
 		request.Key, storedRevision, request.Revision)
 }
 
-func (c *controller) checkGuards(guards []controlclient.Document) *controlclient.Error {
+func (d *documentService) checkGuards(guards []controlclient.Document) *controlclient.Error {
 	for _, guard := range guards {
-		if err := checkRevision(&guard, c.documents[getDocumentID(&guard)].Revision); err != nil {
+		if err := checkRevision(&guard, d.store.documents[getDocumentID(&guard)].Revision); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *controller) putDocument(request *controlclient.Document,
+func (d *documentService) putDocument(request *controlclient.Document,
 	guards ...controlclient.Document) (*controlclient.Document, *controlclient.Error) {
 	id := getDocumentID(request)
-	stored, exists := c.documents[id]
+	stored, exists := d.store.documents[id]
 	switch {
 	case exists && bytes.Equal(stored.Value, request.Value):
 		return &stored, nil // This may be the retry of a write that succeeded.
 	case len(request.Value) > controlclient.MaxDocumentBytes:
 		return nil, controlclient.ErrInvalid.WithMessage("%s %q has %d bytes: the limit is %d", request.Kind, request.Key,
 			len(request.Value), controlclient.MaxDocumentBytes)
-	case !exists && len(c.documents) >= controlclient.MaxDocumentCount:
+	case !exists && len(d.store.documents) >= controlclient.MaxDocumentCount:
 		return nil, controlclient.ErrInvalid.WithMessage(
 			"the cluster has the limit of %d users, tokens and outputs: delete some first", controlclient.MaxDocumentCount)
 	}
 	if err := cmp.Or(validateKey("document kind", request.Kind), validateKey("document key", request.Key),
-		checkRevision(request, stored.Revision), c.checkGuards(guards)); err != nil {
+		checkRevision(request, stored.Revision), d.checkGuards(guards)); err != nil {
 		return nil, err
 	}
 	stored = *request
-	stored.Revision = c.markChanged(documentPrefix + id)
-	c.documents[id] = stored
+	stored.Revision = d.store.markChanged(documentPrefix + id)
+	d.store.documents[id] = stored
 	return &stored, nil
 }
 
-func (c *controller) deleteDocument(request *controlclient.Document,
+func (d *documentService) deleteDocument(request *controlclient.Document,
 	guards ...controlclient.Document) *controlclient.Error {
 	id := getDocumentID(request)
-	stored, exists := c.documents[id]
+	stored, exists := d.store.documents[id]
 	if !exists {
 		return nil
 	}
-	err := cmp.Or(checkRevision(request, stored.Revision), c.checkGuards(guards))
+	err := cmp.Or(checkRevision(request, stored.Revision), d.checkGuards(guards))
 	if err == nil {
-		c.removeDocument(id)
-		c.storeReceipt(getDeletionKey(id), nil, recoveryPeriod)
+		d.store.removeDocument(id)
+		d.store.storeReceipt(getDeletionKey(id), nil, recoveryPeriod)
 	}
 	return err
+}
+
+// raiseGeneration returns the requested revocation with the generation of the restore, or nil unless that is higher.
+// New certificates and join tokens thereby get that generation, and earlier join tokens are refused.
+func (d *documentService) raiseGeneration(request *controlclient.Document) *controlclient.Document {
+	stored, generation := d.store.documents[getDocumentID(request)], d.store.header.Restore.Generation
+	isRevocation := request.Kind == controlclient.NodeRevocationKind || request.Kind == controlclient.JoinRevocationKind
+	if !isRevocation || pki.ParseGeneration(string(stored.Value)) >= generation {
+		return nil
+	}
+	stored.Kind, stored.Key, stored.Value = request.Kind, request.Key, []byte(generation.String())
+	return &stored
 }

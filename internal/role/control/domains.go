@@ -8,10 +8,10 @@ import (
 )
 
 // addDomainWarnings says why a cluster with named failure domains would not survive the loss of one.
-func (c *controller) addDomainWarnings(status *statusBuilder) {
+func (r *statusReporter) addDomainWarnings(status *statusBuilder) {
 	var unnamed []string
 	var hasNamedDomain bool
-	for _, node := range c.listNodes() {
+	for _, node := range r.store.listNodes() {
 		if node.IsLeaving() {
 			continue
 		}
@@ -31,7 +31,7 @@ func (c *controller) addDomainWarnings(status *statusBuilder) {
 	for _, role := range []cluster.Role{
 		cluster.RoleControl, cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleGateway,
 	} {
-		nodes := slices.DeleteFunc(slices.Clone(c.getLayout().ListNodes(role)), cluster.Node.IsLeaving)
+		nodes := slices.DeleteFunc(slices.Clone(r.store.getLayout().ListNodes(role)), cluster.Node.IsLeaving)
 		minCount := placement.GetMinMachineCount(role)
 		if role == cluster.RoleControl {
 			minCount = len(nodes)/2 + 1

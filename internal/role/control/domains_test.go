@@ -24,16 +24,16 @@ func (h *harness) registerRecordNodes(count int, change func(index int, node *cl
 // members of one rack can.
 func (h *harness) requireQuorums(isSpanning bool) {
 	h.t.Helper()
-	for _, camera := range h.cameras {
+	for _, camera := range h.store.cameras {
 		epoch, _ := camera.GetLatestEpoch()
 		running := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(name string) bool { return h.running[name] == nil })
 		require.True(h.t, epoch.HasWriteQuorum(running), "%+v", epoch)
-		require.Equal(h.t, isSpanning, !h.getLayout().AllowsQuorumInOneDomain(&epoch), "%+v", epoch)
+		require.Equal(h.t, isSpanning, !h.store.getLayout().AllowsQuorumInOneDomain(&epoch), "%+v", epoch)
 	}
 }
 
 func (h *harness) listWarningCodes() (codes []string) {
-	for _, warning := range h.buildStatus().Warnings {
+	for _, warning := range h.reporter.buildStatus().Warnings {
 		codes = append(codes, warning.Code)
 	}
 	return codes
@@ -69,10 +69,10 @@ func TestDecommissionThatOvercommitsNeedsForce(t *testing.T) {
 	runHarness(t, 2, 4, 98, func(t *testing.T, h *harness) {
 		h.registerRecordNodes(4, func(_ int, node *cluster.Node) { node.Capacity.NetworkBytesPerSecond = 50e6 })
 		request := &controlclient.NodeStateRequest{Node: "record-0", State: cluster.NodeDecommissioning}
-		require.ErrorContains(t, h.setNodeState(request), "--force")
-		require.Equal(t, cluster.NodeActive, h.nodes["record-0"].State)
+		require.ErrorContains(t, h.members.setNodeState(request), "--force")
+		require.Equal(t, cluster.NodeActive, h.store.nodes["record-0"].State)
 		request.IsForced = true
-		require.Nil(t, h.setNodeState(request))
+		require.Nil(t, h.members.setNodeState(request))
 	})
 }
 
@@ -87,16 +87,16 @@ func TestDeadNodeIsRemovedOnceEveryPartnerHasReported(t *testing.T) {
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
 		delete(h.running, "record-0")
 		h.advanceTime(10 * time.Second)
-		require.False(t, h.nodes["record-0"].IsDeclaredDead(), "it was running when the admin decided")
+		require.False(t, h.store.nodes["record-0"].IsDeclaredDead(), "it was running when the admin decided")
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
 		reportRemaining("record-1", 500)
-		require.EqualValues(t, 500, h.getDecommissionProgress(h.nodes["record-0"]).RemainingBytes)
+		require.EqualValues(t, 500, h.members.getDecommissionProgress(h.store.nodes["record-0"]).RemainingBytes)
 		reportRemaining("record-1", 0)
 		reportRemaining("record-2", 0)
-		require.Equal(t, []string{"record-3"}, h.getDecommissionProgress(h.nodes["record-0"]).WaitingFor)
-		require.Equal(t, cluster.NodeDecommissioning, h.nodes["record-0"].State)
+		require.Equal(t, []string{"record-3"}, h.members.getDecommissionProgress(h.store.nodes["record-0"]).WaitingFor)
+		require.Equal(t, cluster.NodeDecommissioning, h.store.nodes["record-0"].State)
 		reportRemaining("record-3", 0)
-		require.Equal(t, cluster.NodeRemoved, h.nodes["record-0"].State)
+		require.Equal(t, cluster.NodeRemoved, h.store.nodes["record-0"].State)
 	})
 }
 
@@ -116,10 +116,10 @@ func TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera(t *testing.T) {
 			h.requireQuorums(true)
 
 			register(cluster.Capacity{DiskBytes: 1, HasFailedDisk: true})
-			expectedEpoch := h.cameras["0"].LastEpoch
+			expectedEpoch := h.store.cameras["0"].LastEpoch
 			h.advanceTime(time.Minute)
-			require.Equal(t, expectedEpoch, h.cameras["0"].LastEpoch, "the nodesets have converged")
-			for _, camera := range h.cameras {
+			require.Equal(t, expectedEpoch, h.store.cameras["0"].LastEpoch, "the nodesets have converged")
+			for _, camera := range h.store.cameras {
 				epoch, _ := camera.GetLatestEpoch()
 				require.True(t, epoch.HasWriteQuorum([]string{"record-0", "record-1"}), "%+v", epoch)
 			}

@@ -21,27 +21,27 @@ func runElectionWithSecondAddress(t *testing.T, test func(h *harness, original, 
 		second.Incarnation, second.Registration = "second", new(*original.Registration)
 		second.Registration.Address = "second:1"
 		delete(h.running, "record-0")
-		h.electLeader(h.clone())
+		h.electLeader(h.store.clone())
 		test(h, original, &second)
 	})
 }
 
 func TestCloneThatReachesANewLeaderFirstDoesNotGetTheName(t *testing.T) {
 	runElectionWithSecondAddress(t, func(h *harness, original, clone *controlclient.Heartbeat) {
-		h.monitor.admitHeartbeat(clone, h.nodes["record-0"])
+		h.monitor.admitHeartbeat(clone, h.store.nodes["record-0"])
 		h.advanceTime(time.Second)
-		require.Equal(h.t, "original:1", h.nodes["record-0"].Address)
-		require.Nil(h.t, h.monitor.admitHeartbeat(original, h.nodes["record-0"]).Err)
-		require.ErrorIs(h.t, h.monitor.admitHeartbeat(clone, h.nodes["record-0"]).Err, controlclient.ErrDuplicate)
+		require.Equal(h.t, "original:1", h.store.nodes["record-0"].Address)
+		require.Nil(h.t, h.monitor.admitHeartbeat(original, h.store.nodes["record-0"]).Err)
+		require.ErrorIs(h.t, h.monitor.admitHeartbeat(clone, h.store.nodes["record-0"]).Err, controlclient.ErrDuplicate)
 	})
 }
 
 func TestNodeWithANewAddressRegistersWithANewLeaderBeforeItIsSuspected(t *testing.T) {
 	runElectionWithSecondAddress(t, func(h *harness, _, moved *controlclient.Heartbeat) {
 		h.advanceTime(addressReservationPeriod)
-		require.Zero(h.t, h.nodes["record-0"].DownSince)
-		require.Nil(h.t, h.monitor.admitHeartbeat(moved, h.nodes["record-0"]).Err)
+		require.Zero(h.t, h.store.nodes["record-0"].DownSince)
+		require.Nil(h.t, h.monitor.admitHeartbeat(moved, h.store.nodes["record-0"]).Err)
 		h.advanceTime(time.Second)
-		require.Equal(h.t, "second:1", h.nodes["record-0"].Address)
+		require.Equal(h.t, "second:1", h.store.nodes["record-0"].Address)
 	})
 }

@@ -57,7 +57,7 @@ func getPage(camera *cluster.Camera, firstNumber uint32) []cluster.Epoch {
 
 // updatePages sets next.PagedBefore, and adds the pages in which it differs from previous to the open transaction.
 // Either may be nil.
-func (c *controller) updatePages(previous, next *cluster.Camera) {
+func (s *stateStore) updatePages(previous, next *cluster.Camera) {
 	if next != nil {
 		next.PagedBefore = next.LastEpoch - next.LastEpoch%epochsPerPage
 		if countEpochsBefore(next.Epochs, next.PagedBefore) == 0 {
@@ -69,7 +69,7 @@ func (c *controller) updatePages(previous, next *cluster.Camera) {
 			firstNumber := camera.Epochs[index].Number - camera.Epochs[index].Number%epochsPerPage
 			before, after := getPage(previous, firstNumber), getPage(next, firstNumber)
 			if len(before) != len(after) || cluster.CountEqualEpochs(before, after) < len(before) {
-				c.markChanged(getPageKey(camera.ID, firstNumber))
+				s.markChanged(getPageKey(camera.ID, firstNumber))
 			}
 			index = countEpochsBefore(camera.Epochs, firstNumber+epochsPerPage)
 		}

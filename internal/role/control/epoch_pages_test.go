@@ -24,7 +24,7 @@ type entryStore struct {
 
 // commit returns the bytes written, and requires that both a follower and a starting node have the leader's cameras.
 func (s *entryStore) commit(t *testing.T, h *harness) (byteCount int) {
-	entries, err := h.takeEntries()
+	entries, err := h.store.takeEntries()
 	require.NoError(t, err)
 	for _, entry := range entries {
 		require.NoError(t, s.follower.applyEntry(entry))
@@ -36,8 +36,8 @@ func (s *entryStore) commit(t *testing.T, h *harness) (byteCount int) {
 		require.NoError(t, loaded.applyEntry(consensus.Entry{Key: key, Value: s.values[key]}))
 	}
 	for _, cameras := range []map[string]*cluster.Camera{s.follower.cameras, loaded.cameras} {
-		require.Len(t, cameras, len(h.cameras))
-		for id, camera := range h.cameras {
+		require.Len(t, cameras, len(h.store.cameras))
+		for id, camera := range h.store.cameras {
 			require.True(t, slices.EqualFunc(camera.Epochs, cameras[id].Epochs, func(a, b cluster.Epoch) bool {
 				return assert.ObjectsAreEqual(a, b)
 			}))
@@ -59,7 +59,7 @@ func TestPagedEpochsSurviveEveryKindOfChange(t *testing.T) {
 		store, random := entryStore{map[string][]byte{}, newState()}, rand.New(rand.NewPCG(1, 2))
 		const id = "hall/1"
 		for range 1000 {
-			camera, _ := h.copyCamera(id)
+			camera, _ := h.store.copyCamera(id)
 			camera.ID, camera.Epochs = id, slices.Clone(camera.Epochs)
 			switch choice, index := random.IntN(200), random.IntN(len(camera.Epochs)+1); {
 			case choice < 160 || index == len(camera.Epochs):
@@ -72,14 +72,14 @@ func TestPagedEpochsSurviveEveryKindOfChange(t *testing.T) {
 				camera.LastEpoch += recoveryEpochGap
 			case choice < 199: // The camera is stored without a change.
 			default:
-				h.deleteCamera(id)
+				h.store.deleteCamera(id)
 				store.commit(t, h)
 				require.False(t, slices.ContainsFunc(slices.Collect(maps.Keys(store.values)), func(key string) bool {
 					return getCameraKeyOfPage(key) == cameraPrefix+id
 				}))
 				continue
 			}
-			h.storeCamera(camera)
+			h.store.storeCamera(camera)
 			if random.IntN(2) == 0 {
 				store.commit(t, h)
 			}
@@ -93,10 +93,10 @@ func TestChangeOfOwnerCostsTheSameWithALongHistory(t *testing.T) {
 		gateway := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{})
 		var maxByteCounts [10]int
 		for index := range len(maxByteCounts) * epochsPerPage {
-			camera = *h.storeCamera(appendEpoch(camera))
+			camera = *h.store.storeCamera(appendEpoch(camera))
 			maxByteCounts[index/epochsPerPage] = max(maxByteCounts[index/epochsPerPage], store.commit(t, h))
 			gateway.changedKeys[cameraPrefix+"a"] = struct{}{}
-			update := gateway.buildUpdate(&store.follower, h.getLayout().Topology, nil)
+			update := gateway.buildUpdate(&store.follower, h.store.getLayout().Topology, nil)
 			require.Equal(t, camera.Epochs[index:], update.Cameras[0].Epochs, fmt.Sprint("epoch ", index))
 			require.Equal(t, index, update.RetainedEpochCounts["a"])
 		}

@@ -18,7 +18,7 @@ import (
 func TestRetriedOpenEpochOpensOneEpoch(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		for _, call := range []struct{ requestID, expectedNumber uint64 }{{1001, 2}, {1001, 2}, {1002, 3}} {
-			number, err := h.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0", RequestID: call.requestID})
+			number, err := h.epochs.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0", RequestID: call.requestID})
 			require.Nil(t, err)
 			assert.EqualValues(t, call.expectedNumber, number)
 		}
@@ -29,7 +29,7 @@ func TestEpochIsPlannedAfterADrainButNotAfterACrash(t *testing.T) {
 	runHarness(t, 3, 2, 1, func(t *testing.T, h *harness) {
 		getLatestEpoch := func() cluster.Epoch {
 			h.advanceTime(time.Minute)
-			camera, _ := h.copyCamera("0")
+			camera, _ := h.store.copyCamera("0")
 			epoch, _ := camera.GetLatestEpoch()
 			return epoch
 		}
@@ -51,36 +51,36 @@ func TestOnlyAFinalSealInRangeReplacesAProvisionalOne(t *testing.T) {
 
 func TestNodesetsFollowRecordNodes(t *testing.T) {
 	runHarness(t, 2, 2, 100, func(t *testing.T, h *harness) {
-		require.ErrorIs(t, h.setNodeState(&controlclient.NodeStateRequest{Node: "record-0",
+		require.ErrorIs(t, h.members.setNodeState(&controlclient.NodeStateRequest{Node: "record-0",
 			State: cluster.NodeDecommissioning}), controlclient.ErrConflict)
 		h.startNode("record-2", cluster.RoleRecord)
 		h.startNode("record-3", cluster.RoleRecord)
 		h.advanceTime(2 * time.Second)
-		require.Equal(t, 100, h.load.GetCameraCount("record-3"), "a small cluster uses every record machine")
+		require.Equal(t, 100, h.store.load.GetCameraCount("record-3"), "a small cluster uses every record machine")
 		h.startNode("record-4", cluster.RoleRecord)
 		h.advanceTime(2 * time.Minute)
-		require.Empty(t, h.load.GetRecordImbalance(h.getLayout().Topology))
+		require.Empty(t, h.store.load.GetRecordImbalance(h.store.getLayout().Topology))
 
-		expectedCount := h.load.GetCameraCount("record-4")
+		expectedCount := h.store.load.GetCameraCount("record-4")
 		delete(h.running, "record-4")
 		h.advanceTime(memberDownTimeout)
-		require.Equal(t, expectedCount, h.load.GetCameraCount("record-4"), "a short outage costs no epoch")
+		require.Equal(t, expectedCount, h.store.load.GetCameraCount("record-4"), "a short outage costs no epoch")
 		h.advanceTime(2 * scanInterval)
-		require.Zero(t, h.load.GetCameraCount("record-4"))
+		require.Zero(t, h.store.load.GetCameraCount("record-4"))
 
 		h.changeNodeState("record-3", cluster.NodeDecommissioning)
 		h.advanceTime(time.Minute)
-		require.Zero(t, h.load.GetCameraCount("record-3"))
-		for id, camera := range h.cameras {
+		require.Zero(t, h.store.load.GetCameraCount("record-3"))
+		for id, camera := range h.store.cameras {
 			for _, epoch := range camera.Epochs[:len(camera.Epochs)-1] {
-				require.Nil(t, h.shrinkNodeset(&controlclient.NodesetRequest{Camera: id, Epoch: epoch.Number, Member: "record-3"}))
+				require.Nil(t, h.epochs.shrinkNodeset(&controlclient.NodesetRequest{Camera: id, Epoch: epoch.Number, Member: "record-3"}))
 			}
 		}
 		h.advanceTime(time.Second)
-		require.Equal(t, cluster.NodeDecommissioning, h.nodes["record-3"].State)
+		require.Equal(t, cluster.NodeDecommissioning, h.store.nodes["record-3"].State)
 		h.running["record-3"].Report.Evacuated = true
 		h.advanceTime(time.Second)
-		assert.Equal(t, cluster.NodeRemoved, h.nodes["record-3"].State)
+		assert.Equal(t, cluster.NodeRemoved, h.store.nodes["record-3"].State)
 
 		expectedCommitCount := h.commitCount
 		h.advanceTime(5 * time.Minute)
@@ -91,12 +91,12 @@ func TestNodesetsFollowRecordNodes(t *testing.T) {
 func TestCameraLifecycle(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		spec := cluster.CameraSpec{BitrateMbps: 4, Password: "secret"}
-		results := h.putCameras(&controlclient.PutCamerasRequest{DryRun: true, Puts: []controlclient.CameraPut{
+		results := h.admission.putCameras(&controlclient.PutCamerasRequest{DryRun: true, Puts: []controlclient.CameraPut{
 			{ID: "a", Spec: spec}, {ID: "b", Spec: cluster.CameraSpec{BitrateMbps: math.NaN()}},
 		}})
 		require.True(t, results[0].Created)
 		require.ErrorIs(t, results[1].Err, controlclient.ErrInvalid)
-		require.Empty(t, h.cameras)
+		require.Empty(t, h.store.cameras)
 
 		require.True(t, h.putCamera("a", spec).Created)
 		h.advanceTime(time.Second)
@@ -104,19 +104,19 @@ func TestCameraLifecycle(t *testing.T) {
 			ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 4, Zones: []cluster.Zone{}}, KeepPassword: true,
 		}
 		require.False(t,
-			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{unchanged}})[0].Changed)
-		require.Nil(t, h.removeCamera("a"))
-		require.Zero(t, h.load.Total)
+			h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{unchanged}})[0].Changed)
+		require.Nil(t, h.admission.removeCamera("a"))
+		require.Zero(t, h.store.load.Total)
 		require.Len(t, h.putCamera("a", spec).Camera.Removals, 1)
 
-		require.Nil(t, h.removeCamera("a"))
-		h.header.Settings.Retention = time.Minute
-		h.deletion.fetchInventories = answerWithNothing
+		require.Nil(t, h.admission.removeCamera("a"))
+		h.store.header.Settings.Retention = time.Minute
+		h.auditor.fetchInventories = answerWithNothing
 		h.advanceTime(minEpochLifetime + 3*fullAuditInterval)
-		require.Empty(t, h.cameras)
+		require.Empty(t, h.store.cameras)
 		h.putCamera("a", spec)
 		h.advanceTime(time.Second)
-		assert.EqualValues(t, 2, h.cameras["a"].Epochs[0].Number, "an epoch number is never reused")
+		assert.EqualValues(t, 2, h.store.cameras["a"].Epochs[0].Number, "an epoch number is never reused")
 	})
 }
 
@@ -124,7 +124,7 @@ func TestChangingZonesArmsThem(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		zones := []cluster.Zone{{{0, 0}, {1, 0}, {1, 1}}, {{0, 0}, {0, 1}, {1, 1}}}
 		h.putCamera("a", cluster.CameraSpec{Zones: zones})
-		require.Nil(t, h.disarmZone(&controlclient.DisarmRequest{Camera: "a", Until: h.clock.Now().Add(time.Hour)}))
+		require.Nil(t, h.admission.disarmZone(&controlclient.DisarmRequest{Camera: "a", Until: h.clock.Now().Add(time.Hour)}))
 		assert.Len(t, h.putCamera("a", cluster.CameraSpec{Name: "renamed", Zones: zones}).Camera.DisarmedUntil, 1)
 		assert.Empty(t, h.putCamera("a", cluster.CameraSpec{Zones: zones[1:]}).Camera.DisarmedUntil)
 	})

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/eventlog/membership"
@@ -15,47 +17,55 @@ var eventGroupID = getDocumentID(&controlclient.Document{
 	Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey,
 })
 
+// eventGroupService chooses the record nodes that store events.
+type eventGroupService struct {
+	store   *stateStore
+	monitor *monitor
+	clock   *clock.Clock
+	logger  *slog.Logger
+}
+
 // updateEventGroup forms the event group, and keeps its members current.
-func (c *controller) updateEventGroup() {
-	if c.header.isRestoring() {
+func (e *eventGroupService) updateEventGroup() {
+	if e.store.header.isRestoring() {
 		return // A record node that has yet to return may have a newer group.
 	}
-	current := controlclient.DecodeEventGroup(c.documents[eventGroupID])
+	current := controlclient.DecodeEventGroup(e.store.documents[eventGroupID])
 	var candidates []membership.Candidate
-	for _, node := range c.listNodes() {
+	for _, node := range e.store.listNodes() {
 		isRunning := node.DownSince == 0 && node.State != cluster.NodeRemoved
 		if node.Role != cluster.RoleRecord {
 			continue
 		}
 		candidate := membership.Candidate{Node: node}
-		if report := c.monitor.getHealth(node.Name).report.Record; isRunning && report != nil {
+		if report := e.monitor.getHealth(node.Name).report.Record; isRunning && report != nil {
 			candidate.Report = report.Events
 		} else if isRunning {
 			return // It may have a newer group than a restored control state.
 		}
 		candidates = append(candidates, candidate)
 	}
-	next, isChanged := membership.Plan(current, candidates, c.clock.Now())
+	next, isChanged := membership.Plan(current, candidates, e.clock.Now())
 	if !isChanged {
 		return
 	}
 	value, _ := cbor.Marshal(next) // It has only strings and integers.
-	c.documents[eventGroupID] = controlclient.Document{
+	e.store.documents[eventGroupID] = controlclient.Document{
 		Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey, Value: value,
-		Revision: c.markChanged(documentPrefix + eventGroupID),
+		Revision: e.store.markChanged(documentPrefix + eventGroupID),
 	}
-	c.logger.Info("event group changed", "members", listMemberNames(&next.Current), "is_copying", next.Previous != nil)
+	e.logger.Info("event group changed", "members", listMemberNames(&next.Current), "is_copying", next.Previous != nil)
 }
 
 // listPendingEventMembers returns the nodes for which the decommission of the running record node leavingName waits,
 // because a removed node counts in no read of events.
-func (c *controller) listPendingEventMembers(leavingName string) []string {
-	group := controlclient.DecodeEventGroup(c.documents[eventGroupID])
+func (e *eventGroupService) listPendingEventMembers(leavingName string) []string {
+	group := controlclient.DecodeEventGroup(e.store.documents[eventGroupID])
 	if !group.HasMember(leavingName) {
 		return nil
 	}
 	names := slices.DeleteFunc(listMemberNames(&group.Current), func(name string) bool {
-		report := c.monitor.getHealth(name).report.Record
+		report := e.monitor.getHealth(name).report.Record
 		return report != nil && report.Events != nil && report.Events.CopiedVersion == group.Version
 	})
 	if len(names) == 0 {
@@ -72,8 +82,8 @@ func listMemberNames(quorum *cluster.EventQuorum) (names []string) {
 }
 
 // addEventGroupStatus marks the members, and warns when events cannot be stored or would not survive a domain.
-func (c *controller) addEventGroupStatus(status *statusBuilder) {
-	group := controlclient.DecodeEventGroup(c.documents[eventGroupID])
+func (e *eventGroupService) addEventGroupStatus(status *statusBuilder) {
+	group := controlclient.DecodeEventGroup(e.store.documents[eventGroupID])
 	if group.Version == 0 {
 		return
 	}

@@ -12,13 +12,13 @@ import (
 // findNodesWithOldestVideo returns the write quorum of record nodes with the oldest video, if every writable node is
 // full and one of them is in no current nodeset. A writer evicts only within its nodeset, so placement counts them as
 // having space.
-func (c *controller) findNodesWithOldestVideo() []string {
+func (p *nodesetPolicy) findNodesWithOldestVideo() []string {
 	oldestEnds := map[string]clock.Time{}
-	for _, node := range c.getLayout().ListWritableNodes() {
+	for _, node := range p.store.getLayout().ListWritableNodes() {
 		if !node.Capacity.IsFull {
 			return nil
 		}
-		if report := c.monitor.getHealth(node.Name).report.Record; report == nil {
+		if report := p.monitor.getHealth(node.Name).report.Record; report == nil {
 			return nil
 		} else if len(report.Usage) > 0 { // Otherwise all its video is held.
 			oldestEnds[node.Name] = report.Usage[0].End
@@ -28,15 +28,15 @@ func (c *controller) findNodesWithOldestVideo() []string {
 		return cmp.Or(cmp.Compare(oldestEnds[a], oldestEnds[b]), cmp.Compare(a, b))
 	})
 	names = names[:min(len(names), placement.CopyCount)]
-	if !slices.ContainsFunc(names, func(name string) bool { return c.load.GetCameraCount(name) == 0 }) {
+	if !slices.ContainsFunc(names, func(name string) bool { return p.store.load.GetCameraCount(name) == 0 }) {
 		return nil
 	}
 	return names
 }
 
 // preferOldestVideo returns subset with the nodes of findNodesWithOldestVideo marked as having space.
-func (c *controller) preferOldestVideo(subset []placement.Member) []placement.Member {
-	names := c.findNodesWithOldestVideo()
+func (p *nodesetPolicy) preferOldestVideo(subset []placement.Member) []placement.Member {
+	names := p.findNodesWithOldestVideo()
 	if len(names) == 0 {
 		return subset
 	}

@@ -27,9 +27,9 @@ func TestEvictionOrderIncludesNodesOutsideTheNodesets(t *testing.T) {
 		}
 		for index := range 2 * nodeCount {
 			h.advanceTime(time.Minute)
-			expected, _ := h.cameras["0"].GetLatestEpoch()
+			expected, _ := h.store.cameras["0"].GetLatestEpoch()
 			h.advanceTime(time.Minute)
-			epoch, _ := h.cameras["0"].GetLatestEpoch()
+			epoch, _ := h.store.cameras["0"].GetLatestEpoch()
 			require.Equal(t, expected.Number, epoch.Number, "only an eviction changes the nodeset")
 			// The writer evicts on the two members with the oldest video, as protocol's simulation shows.
 			compareAge := func(a, b string) int {

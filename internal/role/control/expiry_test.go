@@ -18,56 +18,56 @@ func TestRetentionAfterZeroExpiresOnlyWhatItsConfirmationStates(t *testing.T) {
 		usage := []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 3e9}, {End: h.clock.Now() + 1, Bytes: 6e9}}
 		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: usage})
 		h.advanceTime(2 * time.Minute)
-		require.Equal(t, usage[0].End, h.header.Settings.ExpiryTime, "the byte budget is 19 GB")
+		require.Equal(t, usage[0].End, h.store.header.Settings.ExpiryTime, "the byte budget is 19 GB")
 
-		require.ErrorContains(t, h.setRetention(time.Minute, false), "expires about 27 GB")
-		err := h.setRetention(14*24*time.Hour, false)
+		require.ErrorContains(t, h.retention.setRetention(time.Minute, false), "expires about 27 GB")
+		err := h.retention.setRetention(14*24*time.Hour, false)
 		require.ErrorContains(t, err, "expires about 0 B")
 		require.ErrorContains(t, err, "will be evicted earlier")
 		require.ErrorContains(t, err, "alerts that are older than 30d")
-		require.Nil(t, h.setRetention(14*24*time.Hour, true))
-		require.Less(t, h.header.Settings.ExpiryTime, usage[0].End)
-		require.Equal(t, usage[0].End, h.header.Settings.GetLatestExpiryTime(), "video that was deleted is no loss")
+		require.Nil(t, h.retention.setRetention(14*24*time.Hour, true))
+		require.Less(t, h.store.header.Settings.ExpiryTime, usage[0].End)
+		require.Equal(t, usage[0].End, h.store.header.Settings.GetLatestExpiryTime(), "video that was deleted is no loss")
 	})
 }
 
 func TestRolledBackStateExpiresNoEventUntilItsRetentionIsConfirmed(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Second, true))
+		require.Nil(t, h.retention.setRetention(time.Second, true))
 		h.advanceTime(10 * time.Second)
-		image := h.clone()
+		image := h.store.clone()
 		require.NotZero(t, image.header.Settings.ConfirmedTime)
-		require.Nil(t, h.setRetention(365*24*time.Hour, false))
+		require.Nil(t, h.retention.setRetention(365*24*time.Hour, false))
 		h.advanceTime(time.Second)
-		record := &controlclient.Record{Revision: h.header.Revision, Settings: h.header.Settings}
+		record := &controlclient.Record{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
 
 		h.electLeader(image)
-		require.True(t, h.mergeRecord("record-0", record))
+		require.True(t, h.merger.mergeRecord("record-0", record))
 		h.advanceTime(time.Minute)
-		require.Zero(t, h.header.Settings.ConfirmedTime)
-		require.Nil(t, h.setRetention(time.Second, true))
+		require.Zero(t, h.store.header.Settings.ConfirmedTime)
+		require.Nil(t, h.retention.setRetention(time.Second, true))
 		h.advanceTime(time.Minute)
-		require.NotZero(t, h.header.Settings.ConfirmedTime)
+		require.NotZero(t, h.store.header.Settings.ConfirmedTime)
 	})
 }
 
 func TestDestroyedVideoThatANewRetentionMadeUnexpiredIsALoss(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
-		stored := segment.Run{Epoch: h.cameras["0"].LastEpoch, First: 1, Last: 9, Start: h.clock.Now() - 9, End: h.clock.Now()}
+		stored := segment.Run{Epoch: h.store.cameras["0"].LastEpoch, First: 1, Last: 9, Start: h.clock.Now() - 9, End: h.clock.Now()}
 		usage := []cluster.UsageBucket{{End: stored.End, Bytes: 9e9}}
 		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: usage})
 		h.advanceTime(time.Minute)
-		require.Nil(t, h.setRetention(time.Hour, true))
-		require.Less(t, h.header.Settings.ExpiryTime, stored.Start)
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
+		require.Less(t, h.store.header.Settings.ExpiryTime, stored.Start)
 		// The first segment was deleted under the byte budget, and the camera sent nothing before the last.
 		parts := []clock.Interval{{Start: stored.Start + 1, End: stored.Start + 5}, {Start: stored.End - 1, End: stored.End}}
 		answer := controlclient.EpochInventory{
 			Runs:      []segment.Run{{Epoch: stored.Epoch, First: 2, Last: 9, Start: parts[0].Start, End: stored.End}},
 			Announced: stored, ExpiredSequence: stored.Last, Revived: parts,
 		}
-		camera := h.cameras["0"]
+		camera := h.store.cameras["0"]
 		listLosses := func() (intervals []clock.Interval) {
-			audit := h.newAudit([]*cluster.Camera{camera}, false)
+			audit := h.auditor.newAudit([]*cluster.Camera{camera}, false)
 			audit.fetch = func(_ cluster.Node, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
 				require.True(t, queries[0].Revived.Contains(stored.Start))
 				return slices.Repeat([]controlclient.EpochInventory{answer}, len(queries)), nil
@@ -88,12 +88,12 @@ func TestDestroyedVideoThatANewRetentionMadeUnexpiredIsALoss(t *testing.T) {
 
 func TestShorterRetentionExpiresAtOnce(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(14*24*time.Hour, true))
-		require.Nil(t, h.confirmClock(h.clock.Now()))
+		require.Nil(t, h.retention.setRetention(14*24*time.Hour, true))
+		require.Nil(t, h.retention.confirmClock(h.clock.Now()))
 		h.advanceTime(time.Minute)
 		expected := h.clock.Now().Add(-7 * 24 * time.Hour)
-		require.Nil(t, h.setRetention(7*24*time.Hour, true))
+		require.Nil(t, h.retention.setRetention(7*24*time.Hour, true))
 		h.advanceTime(5 * time.Second)
-		require.GreaterOrEqual(t, h.header.Settings.ExpiryTime, expected)
+		require.GreaterOrEqual(t, h.store.header.Settings.ExpiryTime, expected)
 	})
 }

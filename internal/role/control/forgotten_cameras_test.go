@@ -16,25 +16,25 @@ func TestReleasedHoldOfAPrunedCameraThatIsNotForgottenYetDoesNotReturn(t *testin
 		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 			request := &controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ID: "hold", Interval: clock.Interval{End: 1}}}
 			require.Nil(t, h.administer(controlclient.Request{PutHold: request}).Err)
-			backup := h.clone()
-			h.setAccessKey([]byte("secret"))
-			require.Nil(t, h.removeCamera("0"))
+			backup := h.store.clone()
+			h.access.setAccessKey([]byte("secret"))
+			require.Nil(t, h.admission.removeCamera("0"))
 			h.advanceTime(time.Second)
 			if !isPrunedFirst {
-				require.Nil(t, h.releaseHold(request))
+				require.Nil(t, h.holds.releaseHold(request))
 			}
-			pruned := *h.cameras["0"]
+			pruned := *h.store.cameras["0"]
 			pruned.Epochs = nil
-			require.True(t, h.applyAudit(&inventoryAudit{revised: []cluster.Camera{pruned}}))
-			require.Nil(t, h.releaseHold(request))
+			require.True(t, h.auditor.applyAudit(&inventoryAudit{revised: []cluster.Camera{pruned}}))
+			require.Nil(t, h.holds.releaseHold(request))
 			record := h.buildRecord("record-0")
-			record.AccessCopies = buildUpload(h.state).Documents
+			record.AccessCopies = buildUpload(h.store.state).Documents
 
 			h.restoreBackup(backup)
-			h.setAccessKey([]byte("secret"))
-			h.mergeRecord("record-0", record)
-			require.Empty(t, h.cameras["0"].Holds)
-			require.NotZero(t, h.cameras["0"].RemovedAt)
+			h.access.setAccessKey([]byte("secret"))
+			h.merger.mergeRecord("record-0", record)
+			require.Empty(t, h.store.cameras["0"].Holds)
+			require.NotZero(t, h.store.cameras["0"].RemovedAt)
 		})
 	}
 }

@@ -10,27 +10,27 @@ import (
 const formerRecordNodeKind = "former_record_node/1"
 
 // updateFormerRecordNode follows an admin's change of a node's state.
-func (c *controller) updateFormerRecordNode(node cluster.Node) {
+func (g *recoveryGuard) updateFormerRecordNode(node cluster.Node) {
 	document := controlclient.Document{Kind: formerRecordNodeKind, Key: node.Name}
-	if node.Role != cluster.RoleRecord || node.IsLeaving() == c.isFormerRecordNode(node.Name) {
+	if node.Role != cluster.RoleRecord || node.IsLeaving() == g.isFormerRecordNode(node.Name) {
 		return
 	} else if node.IsLeaving() {
-		c.storeDocument(document)
+		g.store.storeDocument(document)
 	} else {
-		c.removeDocument(getDocumentID(&document))
+		g.store.removeDocument(getDocumentID(&document))
 	}
-	c.updateAccessCopy(&document)
+	g.access.updateAccessCopy(&document)
 }
 
-func (c *controller) isFormerRecordNode(name string) bool {
-	_, exists := c.documents[getDocumentID(&controlclient.Document{Kind: formerRecordNodeKind, Key: name})]
+func (g *recoveryGuard) isFormerRecordNode(name string) bool {
+	_, exists := g.store.documents[getDocumentID(&controlclient.Document{Kind: formerRecordNodeKind, Key: name})]
 	return exists
 }
 
 // countMergedNodes omits the nodes that the backup or any record knows to be leaving.
-func (c *controller) countMergedNodes() (count int) {
-	for _, name := range c.header.Restore.MergedNodes {
-		if !c.nodes[name].IsLeaving() && !c.isFormerRecordNode(name) {
+func (g *recoveryGuard) countMergedNodes() (count int) {
+	for _, name := range g.store.header.Restore.MergedNodes {
+		if !g.store.nodes[name].IsLeaving() && !g.isFormerRecordNode(name) {
 			count++
 		}
 	}

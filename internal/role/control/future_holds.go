@@ -8,19 +8,19 @@ import (
 
 // admitHoldsOfCamera refuses to admit a camera again, or to raise its bitrate, if its holds of future video would then
 // not fit beside demand.
-func (c *controller) admitHoldsOfCamera(id string, spec *cluster.CameraSpec,
+func (h *holdService) admitHoldsOfCamera(id string, spec *cluster.CameraSpec,
 	demand placement.Demand) *controlclient.Error {
-	if c.cameras[id] == nil {
+	if h.store.cameras[id] == nil {
 		return nil
 	}
-	current := *c.cameras[id]
-	current.AdmittedAt = c.clock.Now()
+	current := *h.store.cameras[id]
+	current.AdmittedAt = h.clock.Now()
 	proposed := current
 	proposed.Spec, proposed.RemovedAt = *spec, 0
 	addedBytes := estimateHeldBytes(&proposed) - estimateHeldBytes(&current)
 	if addedBytes <= 0 {
 		return nil
 	}
-	limit := findDiskSpaceLimit(c.getLayout().limits)
-	return c.admitHold(id, addedBytes+limit.GetUsage(demand)-limit.GetUsage(c.load.Total))
+	limit := findDiskSpaceLimit(h.space.getLimits())
+	return h.admitHold(id, addedBytes+limit.GetUsage(demand)-limit.GetUsage(h.store.load.Total))
 }

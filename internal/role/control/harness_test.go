@@ -19,7 +19,9 @@ import (
 // harness drives a controller and its monitor on a fake clock, without etcd or a network.
 type harness struct {
 	*controller
-	t *testing.T
+	t       *testing.T
+	monitor *monitor
+	clock   *clock.Clock
 	// running holds the heartbeat that each running node sends.
 	running     map[string]*controlclient.Heartbeat
 	commitCount int
@@ -49,6 +51,7 @@ func (h *harness) electLeader(loaded state) {
 	clusterClock.Adjust(0, 0)
 	monitor := newMonitor("control-0", "control-0", clusterClock, slog.New(slog.DiscardHandler))
 	metrics := newMetrics(&server{env: &node.Env{Metrics: prometheus.NewRegistry()}})
+	h.monitor, h.clock = monitor, clusterClock
 	h.controller = newController(loaded, Config{NodesetSize: 4}, monitor, metrics, func() map[string]bool { return nil })
 }
 
@@ -66,7 +69,7 @@ func (h *harness) startNode(name string, role cluster.Role) *controlclient.Heart
 }
 
 func (h *harness) putCamera(id string, spec cluster.CameraSpec) controlclient.PutResult {
-	result := h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: id, Spec: spec}}})[0]
+	result := h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: id, Spec: spec}}})[0]
 	require.Nil(h.t, result.Err)
 	return result
 }
@@ -81,19 +84,19 @@ func (h *harness) advanceTime(duration time.Duration) {
 		h.monitor.checkNodes()
 		if len(h.monitor.changed) > 0 {
 			<-h.monitor.changed
-			h.reconcileNodes()
+			h.members.reconcileNodes()
 		}
 		if len(h.monitor.checked) > 0 {
 			<-h.monitor.checked
-			h.runPlanner()
+			h.owners.runPlanner()
 		}
 		h.tickCount++
 		if h.tickCount%int(maintenanceInterval/tickInterval) == 0 {
 			h.runMaintenance()
 		}
-		if len(h.changedKeys) > 0 {
+		if len(h.store.changedKeys) > 0 {
 			h.takeOverCameras()
-			_, err := h.takeEntries()
+			_, err := h.store.takeEntries()
 			require.NoError(h.t, err)
 			h.commitCount++
 		}
@@ -102,22 +105,22 @@ func (h *harness) advanceTime(duration time.Duration) {
 
 // takeOverCameras does what capture nodes do when they get a camera or its nodeset is outdated.
 func (h *harness) takeOverCameras() {
-	for id, camera := range h.cameras {
+	for id, camera := range h.store.cameras {
 		previous, exists := camera.GetLatestEpoch()
 		if h.running[camera.Owner] == nil || previous.Owner == camera.Owner && !previous.Outdated {
 			continue
 		}
-		_, err := h.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{
+		_, err := h.epochs.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{
 			Camera: id, RequestID: uint64(h.tickCount), Format: cluster.FormatEncrypted,
 		})
 		require.Nil(h.t, err)
 		if exists {
 			seal := cluster.Seal{LastSequence: 1, Start: previous.OpenedAt, End: h.clock.Now()}
-			require.Nil(h.t, h.commitSeal(&controlclient.SealRequest{Camera: id, Epoch: previous.Number, Seal: seal}))
+			require.Nil(h.t, h.epochs.commitSeal(&controlclient.SealRequest{Camera: id, Epoch: previous.Number, Seal: seal}))
 		}
 	}
 }
 
 func (h *harness) changeNodeState(name string, state cluster.NodeState) {
-	require.Nil(h.t, h.setNodeState(&controlclient.NodeStateRequest{Node: name, State: state}))
+	require.Nil(h.t, h.members.setNodeState(&controlclient.NodeStateRequest{Node: name, State: state}))
 }

@@ -25,32 +25,32 @@ func TestShortHoldsReserveTheVideoFromTheirKeyframes(t *testing.T) {
 func TestHeldVideoAboveItsEstimateDoesNotReduceTheSpaceReservedForRecording(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(3.6e9, 30*time.Minute)
-		expected := h.computeReservedBytes(time.Hour)["record-0"]
+		expected := h.space.computeReservedBytes(time.Hour)["record-0"]
 		require.Positive(t, expected)
-		for _, report := range h.listRecordReports() {
+		for _, report := range h.space.listRecordReports() {
 			report.HeldBytes = 1e9
 		}
-		require.GreaterOrEqual(t, h.computeReservedBytes(time.Hour)["record-0"], expected)
+		require.GreaterOrEqual(t, h.space.computeReservedBytes(time.Hour)["record-0"], expected)
 	})
 }
 
 func TestAdmittedHoldsFitBesidePaddedVideoWithoutOneMachine(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
-		h.reportRecentVideo(7.7e9, time.Hour)                                     // 7% above the cameras' rates
-		_ = h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ // A refusal keeps the promise too.
+		h.reportRecentVideo(7.7e9, time.Hour)                                           // 7% above the cameras' rates
+		_ = h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ // A refusal keeps the promise too.
 			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(87 * time.Minute)},
 		}})
-		require.LessOrEqual(t, h.estimatePeakBytes(time.Hour), 50e9, "the disks of five record nodes")
+		require.LessOrEqual(t, h.space.estimatePeakBytes(time.Hour), 50e9, "the disks of five record nodes")
 	})
 }
 
 func TestAdmittedHoldsFitWhileARackStaysDown(t *testing.T) {
 	runHarness(t, 1, 6, 8, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.assignThreeRacks()
 		var heldBytes float64
 		for index := range 8 {
-			if h.putHold(&controlclient.HoldRequest{Camera: fmt.Sprint(index), Hold: cluster.Hold{
+			if h.holds.putHold(&controlclient.HoldRequest{Camera: fmt.Sprint(index), Hold: cluster.Hold{
 				ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(time.Hour)},
 			}}) == nil {
 				heldBytes += 3.6e9

@@ -88,3 +88,26 @@ func (s *state) applyHoldEntry(id string, value []byte) error {
 	s.cameras[cameraID] = &camera
 	return nil
 }
+
+// replaceHolds adds the changed holds of a camera to the open transaction. previous may be nil.
+func (s *stateStore) replaceHolds(previous, next *cluster.Camera) {
+	previous = cmp.Or(previous, &cluster.Camera{})
+	equalCount, occurrences := countEqualHolds(previous.Holds, next.Holds), map[cluster.Hold]int{}
+	for _, hold := range slices.Concat(previous.Holds[equalCount:], next.Holds[equalCount:]) {
+		occurrences[hold]++
+	}
+	for hold, count := range occurrences {
+		if count == 1 && hasOwnEntry(hold) {
+			s.markChanged(getHoldKey(next.ID, hold.ID))
+		}
+	}
+	s.indexHolds(previous, next)
+}
+
+// countEqualHolds returns the length of the longest common prefix of a and b.
+func countEqualHolds(a, b []cluster.Hold) (count int) {
+	for count < min(len(a), len(b)) && a[count] == b[count] {
+		count++
+	}
+	return count
+}

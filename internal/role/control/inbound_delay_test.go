@@ -59,7 +59,7 @@ func (h *harness) delayHeartbeatsBy(delay, duration time.Duration, names ...stri
 func (h *harness) requireOwnedCount(expected int, names ...string) {
 	h.t.Helper()
 	for _, name := range names {
-		require.Equal(h.t, expected, h.load.GetOwnedCount(name), name)
+		require.Equal(h.t, expected, h.store.load.GetOwnedCount(name), name)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestCongestedLeaderSuspectsNoNodeBehindItsLink(t *testing.T) {
 			runBesideLeader(t, test.domains, func(t *testing.T, h *harness) {
 				h.delayHeartbeats(30*time.Second, test.lateNodes...)
 				h.requireOwnedCount(10, "capture-1", "capture-2")
-				require.Zero(t, h.nodes["record-1"].DownSince)
+				require.Zero(t, h.store.nodes["record-1"].DownSince)
 
 				retransmitting := h.running["capture-2"]
 				delete(h.running, "capture-2")
@@ -116,7 +116,7 @@ func TestDeadNodeFailsOverWhileTheLeaderIsCongested(t *testing.T) {
 		delete(h.running, "capture-3")
 		h.delayHeartbeats(maxExcusedSilence+maxRetransmissionWait+time.Second+tickInterval, "capture-1", "capture-2", "record-1")
 		h.requireOwnedCount(0, "capture-3")
-		require.Zero(t, h.nodes["capture-1"].DownSince+h.nodes["capture-2"].DownSince)
+		require.Zero(t, h.store.nodes["capture-1"].DownSince+h.store.nodes["capture-2"].DownSince)
 	})
 }
 
@@ -144,14 +144,14 @@ func TestDelayAtTheLeaderPostponesNoFailoverWithoutNeed(t *testing.T) {
 func TestCongestedLeaderOfTwoMachinesLeavesTheOthersCameras(t *testing.T) {
 	runBesideLeader(t, []string{"", ""}, func(t *testing.T, h *harness) {
 		report := h.running["capture-0"].Report.Capture
-		for id, camera := range h.cameras {
+		for id, camera := range h.store.cameras {
 			if camera.Owner == "capture-0" {
 				report.Sessions = append(report.Sessions, cluster.SessionReport{Camera: id, IsConnected: true, ReceiveDelay: time.Second})
 			}
 		}
 		h.delayHeartbeats(3*time.Second, "capture-1", "record-1")
 		knownbug.ExpectFailure(t, "congested-leader-takes-cameras", func(t knownbug.T) {
-			require.GreaterOrEqual(t, h.load.GetOwnedCount("capture-1"), 10)
+			require.GreaterOrEqual(t, h.store.load.GetOwnedCount("capture-1"), 10)
 		})
 	})
 }

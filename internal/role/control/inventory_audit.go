@@ -2,16 +2,18 @@ package control
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"reflect"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster/rpc"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -43,7 +45,6 @@ type storageVersion struct {
 
 // auditSchedule decides which cameras the next audit covers.
 type auditSchedule struct {
-	fetchInventories inventoryFetcher
 	running          *inventoryAudit
 	lastStart        time.Time
 	nextFullAudit    time.Time
@@ -52,25 +53,34 @@ type auditSchedule struct {
 	requestedCameras map[string]bool
 }
 
-func newAuditSchedule() auditSchedule {
-	return auditSchedule{
+// lossAuditor runs the inventory audits, and stores the losses and prunings that they find.
+type lossAuditor struct {
+	store         *stateStore
+	monitor       *monitor
+	clock         *clock.Clock
+	logger        *slog.Logger
+	auditSchedule *auditSchedule
+	access        *accessCopier
+	recovery      *recoveryGuard
+	retention     *retentionPolicy
+	space         *spaceEstimator
+
+	// fetchInventories is the controller's only I/O. It runs outside the writer's goroutine.
+	fetchInventories inventoryFetcher
+}
+
+func newAuditSchedule() *auditSchedule {
+	return &auditSchedule{
 		lastStart: time.Now(), nextFullAudit: time.Now().Add(scanInterval), auditedVersions: map[string]storageVersion{},
 		repeatTimes: map[string]time.Time{}, requestedCameras: map[string]bool{},
 	}
 }
 
-// connectRecordNodes gives the controller its only I/O, which runs outside its goroutine, and the key of the access
-// copies that record nodes keep.
-func (c *controller) connectRecordNodes(ctx context.Context, env *node.Env) {
-	c.deletion.fetchInventories = func(member cluster.Node,
-		queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory,
-		error) {
+func newInventoryFetcher(ctx context.Context, client *rpc.Client) inventoryFetcher {
+	return func(member cluster.Node, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
-		return controlclient.ListInventoriesMethod.Call(ctx, env.Client, member.Address, queries)
-	}
-	if authority := env.Credentials.Authority; authority != nil {
-		c.setAccessKey([]byte(authority.Root.PrivateKey))
+		return controlclient.ListInventoriesMethod.Call(ctx, client, member.Address, queries)
 	}
 }
 
@@ -123,62 +133,62 @@ type epochInventory struct {
 
 // runAudits applies a finished audit or starts a due one. If isAudited is true, every removal that was reported before
 // auditedUntil has been audited.
-func (c *controller) runAudits() (auditedUntil clock.Time, isAudited bool) {
-	schedule := &c.deletion.auditSchedule
+func (l *lossAuditor) runAudits() (auditedUntil clock.Time, isAudited bool) {
+	schedule := l.auditSchedule
 	if audit := schedule.running; audit != nil {
 		select {
 		case <-audit.done:
-			return audit.startTime, c.applyAudit(audit)
+			return audit.startTime, l.applyAudit(audit)
 		default:
 			return 0, false
 		}
 	}
-	if c.mayLackEpochs() {
+	if l.recovery.mayLackEpochs() {
 		return 0, false // It may also have holds that were released.
 	}
-	changedVersions := c.listChangedStorage()
+	changedVersions := l.listChangedStorage()
 	if time.Since(schedule.lastStart) < minAuditInterval {
-		return c.clock.Now(), len(changedVersions) == 0
+		return l.clock.Now(), len(changedVersions) == 0
 	}
 	isFull := time.Now().After(schedule.nextFullAudit)
 	if isFull {
 		schedule.nextFullAudit = time.Now().Add(fullAuditInterval)
-		c.deleteRemovedCameras()
+		l.deleteRemovedCameras()
 	}
-	cameras := c.selectAuditedCameras(changedVersions, isFull)
+	cameras := l.selectAuditedCameras(changedVersions, isFull)
 	if len(cameras) == 0 {
-		return c.clock.Now(), true
+		return l.clock.Now(), true
 	}
-	schedule.running, schedule.lastStart = c.newAudit(cameras, isFull), time.Now()
+	schedule.running, schedule.lastStart = l.newAudit(cameras, isFull), time.Now()
 	go schedule.running.run()
 	return 0, false
 }
 
 // listChangedStorage returns the versions of the record nodes that may have lost copies since their last audit.
-func (c *controller) listChangedStorage() map[string]storageVersion {
+func (l *lossAuditor) listChangedStorage() map[string]storageVersion {
 	changed := map[string]storageVersion{}
-	for name, member := range c.nodes {
+	for name, member := range l.store.nodes {
 		if member.Role != cluster.RoleRecord {
 			continue
 		}
 		var version storageVersion // of a node that is down, so that its return is a change
-		if health := c.monitor.getHealth(name); member.IsDeclaredDead() {
+		if health := l.monitor.getHealth(name); member.IsDeclaredDead() {
 			version.isRemoved = true
 		} else if member.DownSince != 0 {
-			version.isOverdue = c.clock.Now().Sub(member.DownSince) >= memberDownTimeout
+			version.isOverdue = l.clock.Now().Sub(member.DownSince) >= memberDownTimeout
 		} else if report := health.report.Record; report != nil {
 			version.incarnation, version.removalCount = health.incarnation, report.RemovalCount
 		}
-		if audited, wasAudited := c.deletion.auditedVersions[name]; !wasAudited || audited != version {
+		if audited, wasAudited := l.auditSchedule.auditedVersions[name]; !wasAudited || audited != version {
 			changed[name] = version
 		}
 	}
 	return changed
 }
 
-func (c *controller) selectAuditedCameras(changedVersions map[string]storageVersion,
+func (l *lossAuditor) selectAuditedCameras(changedVersions map[string]storageVersion,
 	isFull bool) (cameras []*cluster.Camera) {
-	schedule, dueNodes := &c.deletion.auditSchedule, map[string]bool{}
+	schedule, dueNodes := l.auditSchedule, map[string]bool{}
 	for name, repeatTime := range schedule.repeatTimes {
 		if time.Now().After(repeatTime) {
 			dueNodes[name] = true
@@ -198,7 +208,7 @@ func (c *controller) selectAuditedCameras(changedVersions map[string]storageVers
 	hasDueMember := func(epoch cluster.Epoch) bool {
 		return slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return dueNodes[member] })
 	}
-	for id, camera := range c.cameras {
+	for id, camera := range l.store.cameras {
 		if isFull || schedule.requestedCameras[id] || slices.ContainsFunc(camera.Epochs, hasDueMember) {
 			cameras = append(cameras, camera)
 		}
@@ -207,14 +217,14 @@ func (c *controller) selectAuditedCameras(changedVersions map[string]storageVers
 	return cameras
 }
 
-func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventoryAudit {
-	settings, state := c.header.Settings, c.header.Retention
+func (l *lossAuditor) newAudit(cameras []*cluster.Camera, prunes bool) *inventoryAudit {
+	settings, state := l.store.header.Settings, l.store.header.Retention
 	var budgetExpiry clock.Time
 	if settings.Retention == 0 {
-		budgetExpiry = c.computeExpiry(0, c.clock.Now(), nil)
+		budgetExpiry = l.retention.computeExpiry(0, l.clock.Now(), nil)
 	}
 	obeyedExpiry := settings.GetLatestExpiryTime()
-	for _, report := range c.listRecordReports() {
+	for _, report := range l.space.listRecordReports() {
 		obeyedExpiry = max(obeyedExpiry, report.ExpiryTime)
 	}
 	lostExpiryTime := settings.LostExpiryTime
@@ -226,8 +236,8 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 		retentionRevision = settings.RetentionRevision
 	}
 	return &inventoryAudit{
-		cameras: cameras, nodes: maps.Clone(c.nodes), fetch: c.deletion.fetchInventories, prunes: prunes,
-		startTime: c.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
+		cameras: cameras, nodes: maps.Clone(l.store.nodes), fetch: l.fetchInventories, prunes: prunes,
+		startTime: l.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
 		done: make(chan struct{}), obeyedExpiry: obeyedExpiry, budgetExpiryTime: settings.BudgetExpiryTime,
 		lostExpiryTime: lostExpiryTime, retentionRevision: retentionRevision,
 		keepsWhatFits: settings.Retention == 0 && !state.IsFrozen,
@@ -243,16 +253,16 @@ func (c *controller) newAudit(cameras []*cluster.Camera, prunes bool) *inventory
 }
 
 // applyAudit stores the revised cameras, up to one transaction's worth per call, and reports whether it has finished.
-func (c *controller) applyAudit(audit *inventoryAudit) (isComplete bool) {
-	schedule := &c.deletion.auditSchedule
+func (l *lossAuditor) applyAudit(audit *inventoryAudit) (isComplete bool) {
+	schedule := l.auditSchedule
 	for ; len(audit.revised) > 0; audit.revised = audit.revised[1:] {
-		if len(c.changedKeys) >= maxBatchSize {
+		if len(l.store.changedKeys) >= maxBatchSize {
 			return false
 		}
 		revised := audit.revised[0]
-		if stored := c.cameras[revised.ID]; stored != nil && stored.Revision == revised.Revision {
-			c.logNewLosses(stored, &revised)
-			c.noteEmptyCamera(c.storeCamera(revised))
+		if stored := l.store.cameras[revised.ID]; stored != nil && stored.Revision == revised.Revision {
+			l.logNewLosses(stored, &revised)
+			l.access.noteEmptyCamera(l.store.storeCamera(revised))
 		} else {
 			schedule.requestedCameras[revised.ID] = true
 		}

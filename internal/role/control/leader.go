@@ -113,15 +113,15 @@ func (l *leader) runWriter(ctx context.Context) error {
 		case first := <-l.requests:
 			err = l.executeBatch(ctx, first)
 		case <-l.monitor.changed:
-			l.controller.reconcileNodes()
+			l.controller.members.reconcileNodes()
 			err = l.commitVerdicts(ctx)
 		case <-l.monitor.checked:
-			l.controller.runPlanner()
+			l.controller.owners.runPlanner()
 			err = l.commitVerdicts(ctx)
 		case <-ticker.C:
 			l.controller.runMaintenance()
 			if err = l.commitChanges(ctx); err == nil {
-				l.replica.shareCameras(l.controller.cameras)
+				l.replica.shareCameras(l.controller.store.cameras)
 				err = l.removeLeavingMembers(ctx)
 			}
 		case <-ctx.Done():
@@ -166,7 +166,10 @@ func (l *leader) loadState(ctx context.Context) error {
 	config := l.config
 	config.controlGeneration = l.manager.GetGeneration().Number
 	l.controller = newController(loaded, config, l.monitor, l.metrics, l.replica.member.ListMembers)
-	l.controller.connectRecordNodes(ctx, l.env)
+	l.controller.auditor.fetchInventories = newInventoryFetcher(ctx, l.env.Client)
+	if authority := l.env.Credentials.Authority; authority != nil {
+		l.controller.access.setAccessKey([]byte(authority.Root.PrivateKey))
+	}
 	if err := l.commitChanges(ctx); err != nil {
 		return err
 	}
@@ -184,12 +187,12 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 			pending.response = l.controller.executeRequest(pending.request)
 		}
 		batch, pending = append(batch, pending), nil
-		if len(l.requests) > 0 && max(len(batch), len(l.controller.changedKeys)) < maxBatchSize {
+		if len(l.requests) > 0 && max(len(batch), len(l.controller.store.changedKeys)) < maxBatchSize {
 			pending = <-l.requests
 		}
 	}
 	var err error
-	if len(l.controller.changedKeys) == 0 {
+	if len(l.controller.store.changedKeys) == 0 {
 		err = l.confirmLeadership(ctx)
 	} else {
 		err = l.commitChanges(ctx)
@@ -200,7 +203,7 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 		}
 	}
 	for _, pending := range batch {
-		pending.response.Revision = l.controller.header.Revision
+		pending.response.Revision = l.controller.store.header.Revision
 		if err != nil {
 			pending.response = controlclient.Response{Err: controlclient.ErrUnavailable}
 		}
@@ -217,7 +220,7 @@ func isNodeRevocation(pending *pendingRequest) bool {
 // commitVerdicts first proves that this leader still receives from a quorum. A leader that can send but
 // not receive sees every node fail, and its successor would commit that proposal.
 func (l *leader) commitVerdicts(ctx context.Context) error {
-	if len(l.controller.changedKeys) == 0 {
+	if len(l.controller.store.changedKeys) == 0 {
 		return nil
 	}
 	if err := l.confirmLeadership(ctx); err != nil {
@@ -234,7 +237,7 @@ func (l *leader) confirmLeadership(ctx context.Context) error {
 }
 
 func (l *leader) commitChanges(ctx context.Context) error {
-	entries, err := l.controller.takeEntries()
+	entries, err := l.controller.store.takeEntries()
 	if err != nil || len(entries) == 0 {
 		return err
 	}
@@ -252,7 +255,7 @@ func (l *leader) commitChanges(ctx context.Context) error {
 // removeLeavingMembers removes the etcd members of decommissioned control nodes.
 func (l *leader) removeLeavingMembers(ctx context.Context) (err error) {
 	for name := range l.replica.member.ListMembers() {
-		if isLeaving(l.controller.nodes[name]) {
+		if isLeaving(l.controller.store.nodes[name]) {
 			err = errors.Join(err, l.removeMember(ctx, name))
 		}
 	}

@@ -170,15 +170,15 @@ func excludeImports(camera *cluster.Camera, epoch *cluster.Epoch, interval clock
 
 // recordLostTail adds the time from the end of a seal with IsTailLost until the last write quorum of dead members was
 // down. No remaining node knows how much of it was acknowledged.
-func (c *controller) recordLostTail(camera *cluster.Camera, epoch *cluster.Epoch) {
+func (l *lossAuditor) recordLostTail(camera *cluster.Camera, epoch *cluster.Epoch) {
 	if !epoch.Seal.IsTailLost || epoch.Import {
 		return
 	}
 	lost := clock.Interval{Start: cmp.Or(epoch.Seal.End, epoch.OpenedAt)}
 	for _, member := range epoch.Nodeset {
-		downSince := c.nodes[member].DownSince
+		downSince := l.store.nodes[member].DownSince
 		if epoch.HasWriteQuorum(slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(other string) bool {
-			return !c.nodes[other].IsDeclaredDead() || c.nodes[other].DownSince < downSince
+			return !l.store.nodes[other].IsDeclaredDead() || l.store.nodes[other].DownSince < downSince
 		})) {
 			lost.End = max(lost.End, downSince)
 		}
@@ -186,9 +186,9 @@ func (c *controller) recordLostTail(camera *cluster.Camera, epoch *cluster.Epoch
 	if lost.Start < lost.End {
 		stored := *camera
 		camera.Losses = addLosses(camera.Losses, []cluster.Loss{
-			{Interval: lost, Cause: cluster.CauseDataLost, DetectedAt: c.clock.Now(), IsAfterSeal: true},
+			{Interval: lost, Cause: cluster.CauseDataLost, DetectedAt: l.clock.Now(), IsAfterSeal: true},
 		})
-		c.logNewLosses(&stored, camera)
+		l.logNewLosses(&stored, camera)
 	}
 }
 
@@ -322,41 +322,41 @@ func addLosses(recorded, added []cluster.Loss) []cluster.Loss {
 	return merged
 }
 
-func (c *controller) logNewLosses(stored, revised *cluster.Camera) {
+func (l *lossAuditor) logNewLosses(stored, revised *cluster.Camera) {
 	added := revised.Losses
 	for _, loss := range stored.Losses {
 		added = subtractInterval(added, loss.Interval)
 	}
 	for _, loss := range added {
-		c.logger.Error("acknowledged video is lost", "camera", stored.ID, "start", loss.Interval.Start.String(), "end",
+		l.logger.Error("acknowledged video is lost", "camera", stored.ID, "start", loss.Interval.Start.String(), "end",
 			loss.Interval.End.String(), "cause", loss.Cause)
 	}
 }
 
-func (c *controller) acknowledgeLosses(detectedUntil clock.Time) {
-	for id := range c.deletion.lossCameras {
-		camera := *c.cameras[id]
+func (l *lossAuditor) acknowledgeLosses(detectedUntil clock.Time) {
+	for id := range l.store.holdIndex.lossCameras {
+		camera := *l.store.cameras[id]
 		camera.Losses = slices.Clone(camera.Losses)
 		for index, loss := range camera.Losses {
 			if isUnacknowledged(loss) && loss.DetectedAt <= detectedUntil {
-				camera.Losses[index].AcknowledgedAt = c.clock.Now()
+				camera.Losses[index].AcknowledgedAt = l.clock.Now()
 			}
 		}
-		if !slices.Equal(camera.Losses, c.cameras[id].Losses) {
+		if !slices.Equal(camera.Losses, l.store.cameras[id].Losses) {
 			camera.Losses = addLosses(camera.Losses, nil)
-			c.storeCamera(camera)
+			l.store.storeCamera(camera)
 		}
 	}
 }
 
-func (c *controller) addLossStatus(status *statusBuilder) {
-	if len(c.deletion.lossCameras) == 0 {
+func (l *lossAuditor) addLossStatus(status *statusBuilder) {
+	if len(l.store.holdIndex.lossCameras) == 0 {
 		return
 	}
 	durations := map[cluster.GapCause]time.Duration{}
 	var total time.Duration
-	for id := range c.deletion.lossCameras {
-		for _, loss := range c.cameras[id].Losses {
+	for id := range l.store.holdIndex.lossCameras {
+		for _, loss := range l.store.cameras[id].Losses {
 			if isUnacknowledged(loss) {
 				duration := loss.Interval.End.Sub(loss.Interval.Start)
 				durations[loss.Cause] += duration
@@ -367,5 +367,5 @@ func (c *controller) addLossStatus(status *statusBuilder) {
 	status.Retention.LostDurations = durations
 	status.addWarning("video_lost", "", "%s of held or unexpired video of %d cameras is lost %v: see `faircam loss "+
 		"list`, remove the cause, and run `faircam loss acknowledge`", total.Round(time.Second),
-		len(c.deletion.lossCameras), slices.Sorted(maps.Keys(durations)))
+		len(l.store.holdIndex.lossCameras), slices.Sorted(maps.Keys(durations)))
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -26,62 +27,70 @@ const maxEpochFloor = math.MaxUint32 - 1<<28
 var errRecordsUnmerged = controlclient.ErrUnavailable.WithMessage("the control state may lack epochs, and opens none " +
 	"until the record nodes have returned theirs")
 
-// lostEpochGuard is the leader's volatile state for those invariants.
-type lostEpochGuard struct {
-	// floor is below the number of each epoch that this leader opens.
-	floor uint32
+// recoveryGuard upholds those invariants: it tracks which record nodes a restored or recovered state still waits for.
+type recoveryGuard struct {
+	store       *stateStore
+	monitor     *monitor
+	clock       *clock.Clock
+	logger      *slog.Logger
+	config      Config
+	listMembers func() map[string]bool
+	access      *accessCopier
+
+	// epochFloor is below the number of each epoch that this leader opens.
+	epochFloor uint32
 	// mergedNodes has the record nodes that have merged their record. It is nil unless this leader waits for them.
 	mergedNodes map[string]bool
 }
 
 // initializeEpochGuard is part of a leader's first transaction. lastRevision is zero in a new state.
-func (c *controller) initializeEpochGuard(lastRevision int64) {
-	if lastRevision != 0 || c.header.Settings.AreCredentialsSuspended {
-		c.epochGuard.floor = uint32(min(c.header.Revision/time.Second.Microseconds(), maxEpochFloor))
+func (g *recoveryGuard) initializeEpochGuard(lastRevision int64) {
+	if lastRevision != 0 || g.store.header.Settings.AreCredentialsSuspended {
+		g.epochFloor = uint32(min(g.store.header.Revision/time.Second.Microseconds(), maxEpochFloor))
 	}
-	if lastRevision != 0 && c.header.Settings.Generation != c.config.controlGeneration {
-		c.startRecovery(c.header.Skipped[len(c.header.Skipped)-1])
-	} else if lastRevision == 0 && c.header.Settings.AreCredentialsSuspended {
-		c.header.LostRanges = slices.Clone(c.header.Skipped)
+	if lastRevision != 0 && g.store.header.Settings.Generation != g.config.controlGeneration {
+		g.startRecovery(g.store.header.Skipped[len(g.store.header.Skipped)-1])
+	} else if lastRevision == 0 && g.store.header.Settings.AreCredentialsSuspended {
+		g.store.header.LostRanges = slices.Clone(g.store.header.Skipped)
 	}
 	// No other member vouches for the log of a sole voter.
-	if lastRevision != 0 && len(c.listMembers()) == 1 || c.header.IsRecoveryUnmerged {
-		c.epochGuard.mergedNodes = map[string]bool{}
+	if lastRevision != 0 && len(g.listMembers()) == 1 || g.store.header.IsRecoveryUnmerged {
+		g.mergedNodes = map[string]bool{}
 	}
 }
 
 // startRecovery makes this and later leaders wait for the record nodes that may know of the revisions in lost.
-func (c *controller) startRecovery(lost revisionRange) {
-	c.markChanged(headerKey)
-	c.header.IsRecoveryUnmerged = true
-	c.header.RecoveredRevision = min(cmp.Or(c.header.RecoveredRevision, lost.After), lost.After)
-	retained := c.header.LostRanges[max(0, len(c.header.LostRanges)-maxSkippedRanges+1):]
-	c.header.LostRanges = append(slices.Clone(retained), lost)
-	if c.epochGuard.mergedNodes == nil {
-		c.epochGuard.mergedNodes = map[string]bool{}
+func (g *recoveryGuard) startRecovery(lost revisionRange) {
+	g.store.markChanged(headerKey)
+	g.store.header.IsRecoveryUnmerged = true
+	g.store.header.RecoveredRevision = min(cmp.Or(g.store.header.RecoveredRevision, lost.After), lost.After)
+	retained := g.store.header.LostRanges[max(0, len(g.store.header.LostRanges)-maxSkippedRanges+1):]
+	g.store.header.LostRanges = append(slices.Clone(retained), lost)
+	if g.mergedNodes == nil {
+		g.mergedNodes = map[string]bool{}
 	}
 }
 
 // noteRollback takes from a record that this generation has lost its revisions after lostAfter, as on an old disk.
-func (c *controller) noteRollback(lostAfter int64) {
+func (g *recoveryGuard) noteRollback(lostAfter int64) {
 	hasStart := func(skipped revisionRange) bool { return skipped.After == lostAfter }
-	if index := slices.IndexFunc(c.header.Skipped, hasStart); index >= 0 && lostAfter != 0 &&
-		!slices.ContainsFunc(c.header.LostRanges, hasStart) {
-		c.startRecovery(c.header.Skipped[index])
+	if index := slices.IndexFunc(g.store.header.Skipped, hasStart); index >= 0 && lostAfter != 0 &&
+		!slices.ContainsFunc(g.store.header.LostRanges, hasStart) {
+		g.startRecovery(g.store.header.Skipped[index])
 	}
 }
 
 // mayLackEpochs reports whether record nodes have yet to return epochs that are still written.
-func (c *controller) mayLackEpochs() bool {
-	c.finishCompleteRestore()
-	if c.epochGuard.mergedNodes != nil {
-		mergedCount, awaited := c.listAwaitedRecordNodes()
-		if mergedCount > 0 && c.countAwaited(awaited) < placement.CopyCount {
-			c.epochGuard.mergedNodes = nil
-			c.finishRecovery()
+func (g *recoveryGuard) mayLackEpochs() bool {
+	g.finishCompleteRestore()
+	if g.mergedNodes != nil {
+		mergedCount, awaited := g.listAwaitedRecordNodes()
+		if mergedCount > 0 && g.countAwaited(awaited) < placement.CopyCount {
+			g.mergedNodes = nil
+			g.finishRecovery()
 		}
 	}
-	return c.epochGuard.mergedNodes != nil || c.header.isRestoring()
+	return g.mergedNodes != nil || g.store.header.isRestoring()
 }
 
 // getEpochsLostSince returns cluster.Settings.EpochsLostSince. A lost import can fill a gap of any age, which
@@ -109,25 +118,25 @@ func (s *state) areRecordsMerging() bool {
 }
 
 // finishRecovery stops waiting for the record nodes that are down.
-func (c *controller) finishRecovery() {
-	if c.header.IsRecoveryUnmerged {
-		c.markChanged(headerKey)
-		c.header.IsRecoveryUnmerged, c.header.RecoveredRevision = false, 0
-		if !c.header.isRestoring() {
-			c.header.LostMembership = lostMembership{}
+func (g *recoveryGuard) finishRecovery() {
+	if g.store.header.IsRecoveryUnmerged {
+		g.store.markChanged(headerKey)
+		g.store.header.IsRecoveryUnmerged, g.store.header.RecoveredRevision = false, 0
+		if !g.store.header.isRestoring() {
+			g.store.header.LostMembership = lostMembership{}
 		}
 	}
 }
 
 // listAwaitedRecordNodes returns the names of the record nodes that have not merged, and may know a lost epoch.
-func (c *controller) listAwaitedRecordNodes() (mergedCount int, awaited []string) {
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		health := c.monitor.getHealth(node.Name)
+func (g *recoveryGuard) listAwaitedRecordNodes() (mergedCount int, awaited []string) {
+	for _, node := range g.store.getLayout().ListNodes(cluster.RoleRecord) {
+		health := g.monitor.getHealth(node.Name)
 		// A new node stores the leader's record without a merge.
-		hasNothingToMerge := health.registration != nil && (health.report.Record == nil || c.hasCurrentRecord(node.Name))
-		if c.epochGuard.mergedNodes[node.Name] || hasNothingToMerge {
+		hasNothingToMerge := health.registration != nil && (health.report.Record == nil || g.hasCurrentRecord(node.Name))
+		if g.mergedNodes[node.Name] || hasNothingToMerge {
 			mergedCount++
-		} else if node.DownSince == 0 || c.header.IsRecoveryUnmerged && !node.IsDeclaredDead() {
+		} else if node.DownSince == 0 || g.store.header.IsRecoveryUnmerged && !node.IsDeclaredDead() {
 			awaited = append(awaited, node.Name)
 		}
 	}
@@ -135,14 +144,14 @@ func (c *controller) listAwaitedRecordNodes() (mergedCount int, awaited []string
 }
 
 // countAwaited adds to the result of listAwaitedRecordNodes the nodes that only the lost state knew.
-func (c *controller) countAwaited(awaited []string) int {
-	return max(len(awaited), c.countMissingRecordNodes())
+func (g *recoveryGuard) countAwaited(awaited []string) int {
+	return max(len(awaited), g.countMissingRecordNodes())
 }
 
-func (c *controller) addRecoveryWarning(status *statusBuilder) {
-	_, awaited := c.listAwaitedRecordNodes()
-	count := c.countAwaited(awaited)
-	if !c.header.IsRecoveryUnmerged || count < placement.CopyCount {
+func (g *recoveryGuard) addRecoveryWarning(status *statusBuilder) {
+	_, awaited := g.listAwaitedRecordNodes()
+	count := g.countAwaited(awaited)
+	if !g.store.header.IsRecoveryUnmerged || count < placement.CopyCount {
 		return
 	}
 	remedy := "run `faircam accept-credentials`"

@@ -15,14 +15,14 @@ import (
 )
 
 func (h *harness) openNextEpoch(cameraID string) (uint32, *controlclient.Error) {
-	camera := h.cameras[cameraID]
-	return h.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{Camera: cameraID, RequestID: 1<<40 + uint64(camera.LastEpoch)})
+	camera := h.store.cameras[cameraID]
+	return h.epochs.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{Camera: cameraID, RequestID: 1<<40 + uint64(camera.LastEpoch)})
 }
 
 // buildRecord returns what a record node stores of the current state.
 func (h *harness) buildRecord(name string) *controlclient.Record {
-	record := &controlclient.Record{Revision: h.header.Revision, Settings: h.header.Settings}
-	for _, camera := range h.cameras {
+	record := &controlclient.Record{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
+	for _, camera := range h.store.cameras {
 		if projected := projectCamera(camera, name, cluster.RoleRecord); projected != nil {
 			record.Cameras = append(record.Cameras, projected)
 		}
@@ -34,7 +34,7 @@ func (h *harness) buildRecord(name string) *controlclient.Record {
 func (h *harness) electSoleLeader(loaded state, config Config) {
 	time.Sleep(time.Second)
 	h.electLeader(newState())
-	config.NodesetSize = h.config.NodesetSize
+	config.NodesetSize = h.recovery.config.NodesetSize
 	h.controller = newController(loaded.clone(), config, h.monitor, h.metrics,
 		func() map[string]bool { return map[string]bool{"control-0": true} })
 }
@@ -43,7 +43,7 @@ func (h *harness) restoreBackup(backup state) {
 	h.electSoleLeader(newState(), Config{restoreGeneration: 1})
 	request := buildUpload(backup)
 	request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
-	require.Nil(h.t, h.recoverObjects(request, true))
+	require.Nil(h.t, h.merger.recoverObjects(request, true))
 }
 
 func buildUpload(view state) *controlclient.RecoverRequest {
@@ -62,7 +62,7 @@ func buildUpload(view state) *controlclient.RecoverRequest {
 
 func TestStaleStateNeitherReusesALostEpochNorLeavesItOpen(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		image := h.clone()
+		image := h.store.clone()
 		var numbers []uint32
 		var records []*controlclient.Record
 		for range 3 {
@@ -75,8 +75,8 @@ func TestStaleStateNeitherReusesALostEpochNorLeavesItOpen(t *testing.T) {
 		}
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
-		require.True(t, h.mergeRecord("record-0", records[0]))
-		latest, _ := h.cameras["0"].GetLatestEpoch()
+		require.True(t, h.merger.mergeRecord("record-0", records[0]))
+		latest, _ := h.store.cameras["0"].GetLatestEpoch()
 		require.True(t, latest.Outdated)
 	})
 }
@@ -89,12 +89,12 @@ func TestSoleVoterOpensNoEpochBeforeTheRunningRecordNodesHaveMerged(t *testing.T
 			heartbeat.Registration.FormatVersion = cluster.FormatVersion
 			heartbeat.Report.Record = &cluster.RecordReport{StoredRevision: record.Revision}
 		}
-		h.electSoleLeader(h.state, Config{})
+		h.electSoleLeader(h.store.state, Config{})
 		h.advanceTime(5 * time.Second)
 		for index := range 2 {
 			_, err := h.openNextEpoch("0")
 			require.ErrorIs(t, err, controlclient.ErrUnavailable)
-			h.mergeRecord(fmt.Sprint("record-", index), record)
+			h.merger.mergeRecord(fmt.Sprint("record-", index), record)
 		}
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
@@ -104,7 +104,7 @@ func TestSoleVoterOpensNoEpochBeforeTheRunningRecordNodesHaveMerged(t *testing.T
 func TestRestoreWaitsForTheRecordNodesThatJoinedAfterTheBackup(t *testing.T) {
 	const recordCount = 12
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		backup := h.clone()
+		backup := h.store.clone()
 		for index := 2; index < recordCount; index++ {
 			h.startNode(fmt.Sprint("record-", index), cluster.RoleRecord)
 		}
@@ -112,10 +112,10 @@ func TestRestoreWaitsForTheRecordNodesThatJoinedAfterTheBackup(t *testing.T) {
 		record := h.buildRecord("")
 		h.restoreBackup(backup)
 		for mergedCount := range recordCount {
-			require.Equal(t, mergedCount < 7, h.header.Settings.AreCredentialsSuspended, "%d merged", mergedCount)
+			require.Equal(t, mergedCount < 7, h.store.header.Settings.AreCredentialsSuspended, "%d merged", mergedCount)
 			_, err := h.openNextEpoch("0")
 			require.Equal(t, mergedCount < 11, err.Is(controlclient.ErrUnavailable), "%d merged", mergedCount)
-			h.mergeRecord(fmt.Sprint("record-", mergedCount), record)
+			h.merger.mergeRecord(fmt.Sprint("record-", mergedCount), record)
 		}
 	})
 }
@@ -125,11 +125,11 @@ func TestRecoveryWithoutALogSuspendsCredentials(t *testing.T) {
 		record := h.buildRecord("")
 		h.electSoleLeader(newState(), Config{controlGeneration: 1})
 		for index := range 2 {
-			require.True(t, h.header.Settings.AreCredentialsSuspended)
-			require.NotZero(t, h.header.getMinGeneration())
-			h.mergeRecord(fmt.Sprint("record-", index), record)
+			require.True(t, h.store.header.Settings.AreCredentialsSuspended)
+			require.NotZero(t, h.store.header.getMinGeneration())
+			h.merger.mergeRecord(fmt.Sprint("record-", index), record)
 		}
-		require.False(t, h.header.isRestoring())
+		require.False(t, h.store.header.isRestoring())
 	})
 }
 
@@ -143,10 +143,10 @@ func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T
 		},
 	} {
 		runHarness(t, 1, 8, 1, func(t *testing.T, h *harness) {
-			image, heartbeats := h.clone(), maps.Clone(h.running)
+			image, heartbeats := h.store.clone(), maps.Clone(h.running)
 			_, err := h.openNextEpoch("0")
 			require.Nil(t, err)
-			lost, _ := h.cameras["0"].GetLatestEpoch()
+			lost, _ := h.store.cameras["0"].GetLatestEpoch()
 			for _, member := range lost.Nodeset {
 				delete(h.running, member)
 			}
@@ -155,11 +155,11 @@ func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T
 			_, err = h.openNextEpoch("0")
 			require.Equal(t, errRecordsUnmerged, err)
 
-			h.controller = newController(h.state, h.config, h.monitor, h.metrics, func() map[string]bool { return nil })
+			h.controller = newController(h.store.state, h.recovery.config, h.monitor, h.metrics, func() map[string]bool { return nil })
 			for _, member := range lost.Nodeset[1:] {
 				_, err = h.openNextEpoch("0")
 				require.Equal(t, errRecordsUnmerged, err, "a later leader waits too")
-				require.True(t, slices.ContainsFunc(h.buildStatus().Warnings, func(warning controlclient.Warning) bool {
+				require.True(t, slices.ContainsFunc(h.reporter.buildStatus().Warnings, func(warning controlclient.Warning) bool {
 					return warning.Code == "restore_incomplete"
 				}))
 				resolve(h, member, heartbeats[member])
@@ -167,17 +167,17 @@ func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T
 			}
 			_, err = h.openNextEpoch("0")
 			require.Nil(t, err, name)
-			require.False(t, h.header.IsRecoveryUnmerged)
+			require.False(t, h.store.header.IsRecoveryUnmerged)
 		})
 	}
 }
 
 func TestSoleVoterOnAnOldDiskOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T) {
 	runHarness(t, 1, 8, 1, func(t *testing.T, h *harness) {
-		image := h.clone()
+		image := h.store.clone()
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
-		lost, _ := h.cameras["0"].GetLatestEpoch()
+		lost, _ := h.store.cameras["0"].GetLatestEpoch()
 		for _, member := range lost.Nodeset {
 			delete(h.running, member)
 		}
@@ -191,7 +191,7 @@ func TestSoleVoterOnAnOldDiskOpensNoEpochBesideAWriterInAnUnreachableRoom(t *tes
 
 func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T) {
 	runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
-		backup, record, heartbeats := h.clone(), h.buildRecord(""), maps.Clone(h.running)
+		backup, record, heartbeats := h.store.clone(), h.buildRecord(""), maps.Clone(h.running)
 		others := []string{"record-2", "record-3", "record-4", "record-5", "record-6"}
 		for _, name := range others {
 			delete(h.running, name)
@@ -199,7 +199,7 @@ func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T)
 		h.advanceTime(stablePeriod)
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
-		lost, _ := h.cameras["0"].GetLatestEpoch()
+		lost, _ := h.store.cameras["0"].GetLatestEpoch()
 		require.Len(t, lost.Nodeset, 3)
 		h.running = heartbeats
 		for _, member := range lost.Nodeset {
@@ -209,18 +209,18 @@ func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T)
 		h.advanceTime(stablePeriod)
 		for _, name := range others {
 			if !slices.Contains(lost.Nodeset, name) {
-				h.mergeRecord(name, record)
+				h.merger.mergeRecord(name, record)
 			}
 		}
 		_, err = h.openNextEpoch("0")
 		require.Equal(t, errRecordsUnmerged, err)
 
 		for _, member := range lost.Nodeset[1:] {
-			require.NotZero(t, h.getEpochsLostSince())
+			require.NotZero(t, h.store.getEpochsLostSince())
 			h.changeNodeState(member, cluster.NodeDecommissioning)
 		}
 		_, err = h.openNextEpoch("0")
 		require.Nil(t, err)
-		require.Zero(t, h.getEpochsLostSince())
+		require.Zero(t, h.store.getEpochsLostSince())
 	})
 }

@@ -20,12 +20,12 @@ type lostMembership struct {
 
 // noteLostMembership takes the number of record nodes that the lost state had at revision. returnedName is the node
 // whose record has it, or empty for a backup.
-func (c *controller) noteLostMembership(revision int64, nodeCount int, returnedName string) {
-	if !c.header.isRestoring() && !c.header.IsRecoveryUnmerged {
+func (g *recoveryGuard) noteLostMembership(revision int64, nodeCount int, returnedName string) {
+	if !g.store.header.isRestoring() && !g.store.header.IsRecoveryUnmerged {
 		return
 	}
-	c.markChanged(headerKey)
-	lost := &c.header.LostMembership
+	g.store.markChanged(headerKey)
+	lost := &g.store.header.LostMembership
 	if revision > lost.Revision && nodeCount != 0 { // An earlier release stores no count.
 		lost.Revision, lost.NodeCount = revision, nodeCount
 	}
@@ -36,21 +36,21 @@ func (c *controller) noteLostMembership(revision int64, nodeCount int, returnedN
 
 // countMissingRecordNodes returns how many record nodes of the lost state have not returned, run without a record of it,
 // or been declared dead since.
-func (c *controller) countMissingRecordNodes() int {
-	lost := c.header.LostMembership
+func (g *recoveryGuard) countMissingRecordNodes() int {
+	lost := g.store.header.LostMembership
 	missingCount := lost.NodeCount
 	wasMember := func(name string) bool {
-		node := c.nodes[name]
-		return !node.IsLeaving() && !c.isFormerRecordNode(name) || node.IsLeaving() && node.GetStateRevision() > lost.Revision
+		node := g.store.nodes[name]
+		return !node.IsLeaving() && !g.isFormerRecordNode(name) || node.IsLeaving() && node.GetStateRevision() > lost.Revision
 	}
 	for _, name := range lost.ReturnedNodes {
 		if wasMember(name) {
 			missingCount--
 		}
 	}
-	for name, node := range c.nodes {
+	for name, node := range g.store.nodes {
 		if node.Role == cluster.RoleRecord && node.JoinedAt < getRevisionTime(lost.Revision+1) && wasMember(name) &&
-			!slices.Contains(lost.ReturnedNodes, name) && (node.IsDeclaredDead() || c.hasCurrentRecord(name)) {
+			!slices.Contains(lost.ReturnedNodes, name) && (node.IsDeclaredDead() || g.hasCurrentRecord(name)) {
 			missingCount--
 		}
 	}
@@ -73,7 +73,7 @@ func (s *state) countAbsentRecordNodes() (count int) {
 
 // hasCurrentRecord reports whether a running record node has stored a record of this leader. It has then merged its
 // earlier one, or had none.
-func (c *controller) hasCurrentRecord(name string) bool {
-	report := c.monitor.getHealth(name).report.Record
-	return report != nil && report.StoredRevision >= c.header.Settings.LeaderRevision
+func (g *recoveryGuard) hasCurrentRecord(name string) bool {
+	report := g.monitor.getHealth(name).report.Record
+	return report != nil && report.StoredRevision >= g.store.header.Settings.LeaderRevision
 }

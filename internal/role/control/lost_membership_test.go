@@ -18,7 +18,7 @@ import (
 // buildRecords returns the record of each record node by name.
 func (h *harness) buildRecords() map[string]*controlclient.Record {
 	records := map[string]*controlclient.Record{}
-	for _, node := range h.getLayout().ListNodes(cluster.RoleRecord) {
+	for _, node := range h.store.getLayout().ListNodes(cluster.RoleRecord) {
 		records[node.Name] = h.buildRecord(node.Name)
 	}
 	return records
@@ -30,19 +30,19 @@ func (h *harness) stopAndMerge(records map[string]*controlclient.Record, missing
 		if slices.Contains(missing, name) {
 			delete(h.running, name)
 		} else {
-			h.mergeRecord(name, record)
+			h.merger.mergeRecord(name, record)
 		}
 	}
 }
 
 // addImport stores a sealed import of camera 0 that fills a gap from a minute ago, on two record nodes.
 func (h *harness) addImport() cluster.Epoch {
-	number, err := h.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0", Import: true, RequestID: 1 << 50})
+	number, err := h.epochs.openEpoch("capture-0", &controlclient.OpenEpochRequest{Camera: "0", Import: true, RequestID: 1 << 50})
 	require.Nil(h.t, err)
-	camera, epoch, _ := h.copyEpoch("0", number)
+	camera, epoch, _ := h.store.copyEpoch("0", number)
 	start := h.clock.Now().Add(-time.Minute)
 	epoch.Nodeset, epoch.Seal = epoch.Nodeset[:2], &cluster.Seal{LastSequence: 1, Start: start, End: start.Add(time.Second)}
-	h.storeCamera(camera)
+	h.store.storeCamera(camera)
 	return *epoch
 }
 
@@ -56,7 +56,7 @@ func TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections(t *te
 	for name, loseState := range stateLosses {
 		t.Run(name, func(t *testing.T) {
 			runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
-				image := h.clone()
+				image := h.store.clone()
 				lost := h.addImport()
 				records := h.buildRecords()
 				loseState(h, image)
@@ -64,15 +64,15 @@ func TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections(t *te
 				h.advanceTime(stablePeriod)
 				_, err := h.openNextEpoch("0")
 				require.Equal(t, errRecordsUnmerged, err)
-				require.NotZero(t, h.getEpochsLostSince())
-				require.LessOrEqual(t, h.getEpochsLostSince(), lost.Seal.Start)
+				require.NotZero(t, h.store.getEpochsLostSince())
+				require.LessOrEqual(t, h.store.getEpochsLostSince(), lost.Seal.Start)
 
 				for range 2 * maxSkippedRanges {
-					_, _ = h.takeEntries()
-					h.electSoleLeader(h.state, h.config)
+					_, _ = h.store.takeEntries()
+					h.electSoleLeader(h.store.state, h.recovery.config)
 				}
-				h.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
-				returned, _ := h.cameras["0"].GetEpoch(lost.Number)
+				h.merger.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
+				returned, _ := h.store.cameras["0"].GetEpoch(lost.Number)
 				require.Equal(t, lost, returned)
 			})
 		})
@@ -83,24 +83,24 @@ func TestGatewayViewShowsTheMergeThatReturnsAnOldImport(t *testing.T) {
 	for name, loseState := range stateLosses {
 		t.Run(name, func(t *testing.T) {
 			runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
-				image := h.clone()
+				image := h.store.clone()
 				lost := h.addImport()
 				records := h.buildRecords()
 				getSettings := func() cluster.Settings {
 					return newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{}).
-						buildUpdate(&h.state, h.getLayout().Topology, nil).Settings
+						buildUpdate(&h.store.state, h.store.getLayout().Topology, nil).Settings
 				}
 				loseState(h, image)
 				for name, record := range records {
 					if !slices.Contains(lost.Nodeset, name) {
-						h.mergeRecord(name, record)
+						h.merger.mergeRecord(name, record)
 					}
 				}
 				settings := getSettings()
 				require.True(t, settings.AreRecordsMerging || settings.EpochsLostSince == 1)
 
-				h.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
-				require.False(t, h.mayLackEpochs())
+				h.merger.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
+				require.False(t, h.recovery.mayLackEpochs())
 				require.False(t, getSettings().AreRecordsMerging)
 			})
 		})
@@ -109,7 +109,7 @@ func TestGatewayViewShowsTheMergeThatReturnsAnOldImport(t *testing.T) {
 
 func TestRecoveryWaitsForTheRecordNodesThatOnlyTheLostStateKnew(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
-		image, added := h.clone(), []string{"record-3", "record-4"}
+		image, added := h.store.clone(), []string{"record-3", "record-4"}
 		for _, name := range added {
 			h.startNode(name, cluster.RoleRecord)
 		}
@@ -119,50 +119,50 @@ func TestRecoveryWaitsForTheRecordNodesThatOnlyTheLostStateKnew(t *testing.T) {
 		h.stopAndMerge(records, added)
 		_, err := h.openNextEpoch("0")
 		require.Equal(t, errRecordsUnmerged, err)
-		require.Equal(t, clock.Time(1), h.getEpochsLostSince())
-		for _, resolve := range []func(){h.finishRestore, func() { h.mergeRecord(added[0], records[added[0]]) }} {
-			waiting, mergedNodes := h.clone(), maps.Clone(h.epochGuard.mergedNodes)
+		require.Equal(t, clock.Time(1), h.store.getEpochsLostSince())
+		for _, resolve := range []func(){h.recovery.finishRestore, func() { h.merger.mergeRecord(added[0], records[added[0]]) }} {
+			waiting, mergedNodes := h.store.clone(), maps.Clone(h.recovery.mergedNodes)
 			resolve()
-			require.False(t, h.mayLackEpochs())
-			h.state, h.epochGuard.mergedNodes = waiting, mergedNodes
+			require.False(t, h.recovery.mayLackEpochs())
+			h.store.state, h.recovery.mergedNodes = waiting, mergedNodes
 		}
 	})
 }
 
 func TestRestoreWaitsForNoRecordNodeThatWasRemovedOrEmptied(t *testing.T) {
 	runHarness(t, 1, 9, 1, func(t *testing.T, h *harness) {
-		backup := h.clone()
+		backup := h.store.clone()
 		for _, name := range []string{"record-7", "record-8"} {
 			h.changeNodeState(name, cluster.NodeDecommissioning)
 		}
 		records := h.buildRecords()
 		h.restoreBackup(backup)
 		h.stopAndMerge(records, []string{"record-5", "record-6", "record-7", "record-8"})
-		require.True(t, h.mayLackEpochs())
-		h.startNode("record-5", cluster.RoleRecord).Report.Record = &cluster.RecordReport{StoredRevision: h.header.Revision}
+		require.True(t, h.recovery.mayLackEpochs())
+		h.startNode("record-5", cluster.RoleRecord).Report.Record = &cluster.RecordReport{StoredRevision: h.store.header.Revision}
 		h.advanceTime(time.Second)
-		require.False(t, h.mayLackEpochs())
+		require.False(t, h.recovery.mayLackEpochs())
 	})
 }
 
 func TestLostOpenEpochReturnsAfterItsPredecessorWasPruned(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
-		backup := h.clone()
+		backup := h.store.clone()
 		number, _ := h.openNextEpoch("0")
 		predecessorEnd := h.clock.Now().Add(time.Second)
 		h.advanceTime(time.Minute)
-		h.markChanged(headerKey)
+		h.store.markChanged(headerKey)
 		record := h.buildRecord("record-0")
 		record.Cameras[0].Epochs = record.Cameras[0].Epochs[1:]
 		h.restoreBackup(backup)
-		h.finishRestore()
+		h.recovery.finishRestore()
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
-		camera := *h.cameras["0"]
+		camera := *h.store.cameras["0"]
 		camera.Epochs, camera.ExpiredBefore = camera.Epochs[1:], predecessorEnd
-		h.storeCamera(camera)
-		h.mergeRecord("record-0", record)
-		_, isFound := h.cameras["0"].GetEpoch(number)
+		h.store.storeCamera(camera)
+		h.merger.mergeRecord("record-0", record)
+		_, isFound := h.store.cameras["0"].GetEpoch(number)
 		require.True(t, isFound)
 	})
 }
@@ -171,12 +171,12 @@ func TestLostOpenEpochReturnsAfterItsPredecessorWasPruned(t *testing.T) {
 func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
 		secret := []byte("secret")
-		h.setAccessKey(secret)
+		h.access.setAccessKey(secret)
 		token := &controlclient.Document{Kind: "token", Key: "a", Value: []byte("1"), Revision: controlclient.AnyRevision}
 		require.Nil(t, h.administer(controlclient.Request{PutDocument: token}).Err)
-		backup, records := h.clone(), h.buildRecords()
+		backup, records := h.store.clone(), h.buildRecords()
 		for _, record := range records {
-			record.AccessCopies = buildUpload(h.state).Documents
+			record.AccessCopies = buildUpload(h.store.state).Documents
 		}
 		for index := range 2 {
 			delete(h.running, fmt.Sprint("record-", index))
@@ -186,18 +186,18 @@ func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testin
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
 		require.Nil(t, h.administer(controlclient.Request{DeleteDocument: token}).Err)
 		newerRecord := h.buildRecord("record-3")
-		newerRecord.AccessCopies = buildUpload(h.state).Documents
+		newerRecord.AccessCopies = buildUpload(h.store.state).Documents
 		isTokenAccepted := func() bool { // as a gateway decides
-			_, exists := h.documents[getDocumentID(token)]
-			return exists && !h.header.Settings.AreCredentialsSuspended
+			_, exists := h.store.documents[getDocumentID(token)]
+			return exists && !h.store.header.Settings.AreCredentialsSuspended
 		}
 
 		h.restoreBackup(backup)
-		h.setAccessKey(secret)
+		h.access.setAccessKey(secret)
 		require.False(t, isTokenAccepted())
 		h.stopAndMerge(records, []string{"record-2"})
 		knownbug.ExpectFailure(t, "restore-from-stale-majority", func(t knownbug.T) { require.False(t, isTokenAccepted()) })
-		h.mergeRecord("record-3", newerRecord)
-		require.NotContains(t, h.documents, getDocumentID(token))
+		h.merger.mergeRecord("record-3", newerRecord)
+		require.NotContains(t, h.store.documents, getDocumentID(token))
 	})
 }

@@ -22,22 +22,22 @@ func TestRestoreKeepsARevocationByALeaderOfTheFirstRelease(t *testing.T) {
 			secret := []byte("secret")
 			token := &controlclient.Document{Kind: "token", Key: "a", Value: []byte("1"), Revision: controlclient.AnyRevision}
 			require.Nil(t, h.administer(controlclient.Request{PutDocument: token}).Err)
-			backup := h.clone()
+			backup := h.store.clone()
 			if !isFirstRelease {
-				h.setAccessKey(secret)
+				h.access.setAccessKey(secret)
 			}
 			require.Nil(t, h.administer(controlclient.Request{DeleteDocument: token}).Err)
-			require.NotContains(t, h.documents, getDocumentID(token))
-			h.setAccessKey(secret)
+			require.NotContains(t, h.store.documents, getDocumentID(token))
+			h.access.setAccessKey(secret)
 			h.advanceTime(time.Second)
 			record := h.buildRecord("record-0")
-			record.AccessCopies = buildUpload(h.state).Documents
+			record.AccessCopies = buildUpload(h.store.state).Documents
 
 			h.restoreBackup(backup)
-			h.setAccessKey(secret)
-			require.Contains(t, h.documents, getDocumentID(token))
-			h.mergeRecord("record-0", record)
-			require.NotContains(t, h.documents, getDocumentID(token))
+			h.access.setAccessKey(secret)
+			require.Contains(t, h.store.documents, getDocumentID(token))
+			h.merger.mergeRecord("record-0", record)
+			require.NotContains(t, h.store.documents, getDocumentID(token))
 		})
 	}
 }
@@ -45,18 +45,18 @@ func TestRestoreKeepsARevocationByALeaderOfTheFirstRelease(t *testing.T) {
 // setUncopiedDocument changes a document as a leader of the first release does. An empty value deletes it.
 func (h *harness) setUncopiedDocument(kind, key, value string) {
 	document := controlclient.Document{Kind: kind, Key: key, Value: []byte(value)}
-	h.removeDocument(getDocumentID(&document))
+	h.store.removeDocument(getDocumentID(&document))
 	if value != "" {
-		h.storeDocument(document)
+		h.store.storeDocument(document)
 	}
-	_, err := h.takeEntries()
+	_, err := h.store.takeEntries()
 	require.NoError(h.t, err)
 	time.Sleep(time.Millisecond)
 }
 
 func (h *harness) listOriginals() map[string]string {
 	values := map[string]string{}
-	for _, document := range h.documents {
+	for _, document := range h.store.documents {
 		if document.Kind != controlclient.AccessCopyKind {
 			values[document.Key] = string(document.Value)
 		}
@@ -70,34 +70,34 @@ func TestRestoreKeepsEveryAccessChangeOfALeaderOfTheFirstRelease(t *testing.T) {
 		for _, hasEarlierBaseline := range []bool{false, true} {
 			runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 				if hasEarlierBaseline {
-					h.setAccessKey(secret)
+					h.access.setAccessKey(secret)
 					h.advanceTime(time.Second)
 				}
 				for _, name := range []string{"kept", "demoted", "removed"} {
 					h.setUncopiedDocument("user", name, "admin")
 				}
-				backup := buildUpload(h.state)
+				backup := buildUpload(h.store.state)
 				h.setUncopiedDocument("user", "demoted", "viewer")
 				h.setUncopiedDocument("user", "removed", "")
 				h.setUncopiedDocument("revoked_bootstrap_token", "hash", "revoked")
 				expected := h.listOriginals()
-				h.header.Settings.LeaderRevision = 0
-				h.electLeader(h.state)
-				h.setAccessKey(secret)
+				h.store.header.Settings.LeaderRevision = 0
+				h.electLeader(h.store.state)
+				h.access.setAccessKey(secret)
 				h.advanceTime(5 * time.Second)
 				record := h.buildRecord("record-0")
-				record.AccessCopies = buildUpload(h.state).Documents
+				record.AccessCopies = buildUpload(h.store.state).Documents
 
 				h.electSoleLeader(newState(), Config{restoreGeneration: 1})
-				h.setAccessKey(secret)
+				h.access.setAccessKey(secret)
 				h.advanceTime(5 * time.Second)
 				if isBackupLast {
-					h.mergeRecord("record-0", record)
+					h.merger.mergeRecord("record-0", record)
 				}
 				backup.FromBackup = true
-				require.Nil(t, h.recoverObjects(backup, true))
+				require.Nil(t, h.merger.recoverObjects(backup, true))
 				if !isBackupLast {
-					h.mergeRecord("record-0", record)
+					h.merger.mergeRecord("record-0", record)
 				}
 				require.Equal(t, expected, h.listOriginals())
 			})
@@ -108,16 +108,16 @@ func TestRestoreKeepsEveryAccessChangeOfALeaderOfTheFirstRelease(t *testing.T) {
 func TestRestoreOfAClusterOfTheFirstReleaseKeepsTheUsersOfItsBackupAndViews(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		h.setUncopiedDocument("user", "before the backup", "admin")
-		backup := h.clone()
+		backup := h.store.clone()
 		h.setUncopiedDocument("user", "after the backup", "admin")
-		view, expected, record := h.clone(), h.listOriginals(), h.buildRecord("record-0")
+		view, expected, record := h.store.clone(), h.listOriginals(), h.buildRecord("record-0")
 		h.restoreBackup(backup)
-		h.setAccessKey([]byte("secret"))
-		h.finishRestore()
+		h.access.setAccessKey([]byte("secret"))
+		h.recovery.finishRestore()
 		h.advanceTime(5 * time.Second)
-		require.NotZero(t, h.getAccessBaselineRevision())
+		require.NotZero(t, h.access.getAccessBaselineRevision())
 		h.uploadView(view)
-		h.mergeRecord("record-0", record)
+		h.merger.mergeRecord("record-0", record)
 		require.Equal(t, expected, h.listOriginals())
 	})
 }

@@ -305,3 +305,8 @@ func (m *monitor) computeSamplingShare() float64 {
 	}
 	return cluster.ComputeSamplingShare(laneCounts, detectCapacity)
 }
+
+func (m *monitor) isStalledVoter(name string) bool {
+	stalledVoters, _ := m.stalledVoters.Load().([]string)
+	return slices.Contains(stalledVoters, name)
+}

@@ -12,16 +12,14 @@ const removedNodeLifetime = 30 * 24 * time.Hour
 
 // deleteRemovedNodes keeps the machines of earlier years out of every view and every periodic task. Until the
 // event group exists, a removed record node stays as the sign that some events have one copy.
-func (c *controller) deleteRemovedNodes() {
-	_, hasEventGroup := c.documents[eventGroupID]
-	for name, node := range c.nodes {
+func (n *nodeService) deleteRemovedNodes() {
+	_, hasEventGroup := n.store.documents[eventGroupID]
+	for name, node := range n.store.nodes {
 		if node.State == cluster.NodeRemoved && node.DownSince != 0 && (hasEventGroup || node.Role != cluster.RoleRecord) &&
-			c.clock.Now().Sub(node.DownSince) > removedNodeLifetime &&
-			c.load.GetCameraCount(name)+c.load.GetEpochCount(name) == 0 {
-			c.markChanged(nodePrefix + name)
-			delete(c.nodes, name)
-			c.monitor.deleteNode(name)
-			c.layout = nil
+			n.clock.Now().Sub(node.DownSince) > removedNodeLifetime &&
+			n.store.load.GetCameraCount(name)+n.store.load.GetEpochCount(name) == 0 {
+			n.store.deleteNode(name)
+			n.monitor.deleteNode(name)
 		}
 	}
 }

@@ -17,11 +17,11 @@ func TestOnlyRemovedNodesThatStayDownAreForgotten(t *testing.T) {
 		delete(h.running, "capture-1")
 		delete(h.running, "capture-2")
 		h.advanceTime(time.Minute)
-		require.Len(t, h.nodes, 9)
+		require.Len(t, h.store.nodes, 9)
 		time.Sleep(removedNodeLifetime)
 		h.advanceTime(time.Minute)
-		require.Len(t, h.nodes, 8)
-		require.NotContains(t, h.nodes, "capture-1")
+		require.Len(t, h.store.nodes, 8)
+		require.NotContains(t, h.store.nodes, "capture-1")
 	})
 }
 
@@ -32,9 +32,9 @@ func TestRemovedRecordNodeStaysRegisteredUntilTheEventGroupExists(t *testing.T) 
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
 		time.Sleep(removedNodeLifetime)
 		h.advanceTime(time.Minute)
-		require.Equal(t, cluster.NodeRemoved, h.nodes["record-0"].State)
-		h.documents[eventGroupID] = controlclient.Document{Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey}
+		require.Equal(t, cluster.NodeRemoved, h.store.nodes["record-0"].State)
+		h.store.documents[eventGroupID] = controlclient.Document{Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey}
 		h.advanceTime(time.Minute)
-		require.NotContains(t, h.nodes, "record-0")
+		require.NotContains(t, h.store.nodes, "record-0")
 	})
 }

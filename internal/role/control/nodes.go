@@ -2,18 +2,32 @@ package control
 
 import (
 	"cmp"
-	"slices"
+	"log/slog"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
+// nodeService stores the nodes' registrations, failures and administrative states, and completes decommissions.
+type nodeService struct {
+	store       *stateStore
+	monitor     *monitor
+	clock       *clock.Clock
+	logger      *slog.Logger
+	listMembers func() map[string]bool
+	planner     *planner.State
+	recovery    *recoveryGuard
+	space       *spaceEstimator
+	eventGroup  *eventGroupService
+}
+
 // reconcileNodes stores the registrations and failures that the monitor has seen.
-func (c *controller) reconcileNodes() {
-	for name, health := range c.monitor.listHealth() {
-		stored, exists := c.nodes[name]
+func (n *nodeService) reconcileNodes() {
+	for name, health := range n.monitor.listHealth() {
+		stored, exists := n.store.nodes[name]
 		node := stored
 		if registration := health.registration; registration != nil {
 			node.Name, node.Role, node.Machine = name, registration.Role, registration.Machine
@@ -22,31 +36,31 @@ func (c *controller) reconcileNodes() {
 			node.IsAbsentSinceRestore = false
 		}
 		if !exists {
-			node.State, node.JoinedAt = cluster.NodeActive, c.getNextJoinTime()
+			node.State, node.JoinedAt = cluster.NodeActive, n.getNextJoinTime()
 		}
 		if health.isSuspected && node.DownSince == 0 {
-			node.DownSince = c.clock.Now()
-			c.logger.Warn("node is down", "peer", name)
+			node.DownSince = n.clock.Now()
+			n.logger.Warn("node is down", "peer", name)
 		} else if !health.isSuspected && health.registration != nil && (node.DownSince != 0 || !exists) {
 			node.DownSince = 0
-			c.logger.Info("node is up", "peer", name)
+			n.logger.Info("node is up", "peer", name)
 		}
 		if node != stored && node.Name != "" {
-			c.storeNode(node)
+			n.store.storeNode(node)
 		}
 	}
 }
 
-func (c *controller) getNextJoinTime() clock.Time {
-	next := c.clock.Now()
-	for _, node := range c.nodes {
+func (n *nodeService) getNextJoinTime() clock.Time {
+	next := n.clock.Now()
+	for _, node := range n.store.nodes {
 		next = max(next, node.JoinedAt+1)
 	}
 	return next
 }
 
-func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *controlclient.Error {
-	node, exists := c.nodes[request.Node]
+func (n *nodeService) setNodeState(request *controlclient.NodeStateRequest) *controlclient.Error {
+	node, exists := n.store.nodes[request.Node]
 	if !exists {
 		return controlclient.ErrNotFound.WithMessage("node %q does not exist", request.Node)
 	}
@@ -63,46 +77,41 @@ func (c *controller) setNodeState(request *controlclient.NodeStateRequest) *cont
 	case request.State == cluster.NodeDraining && !isLeaving(node):
 	case request.State == cluster.NodeDecommissioning,
 		request.State == cluster.NodeRemoved && (node.DownSince != 0 || isLeaving(node)):
-		err = cmp.Or(c.checkRemainingMachines(node), c.checkRemainingCapacity(node, request.IsForced),
-			c.checkRemainingDiskSpace(node, request.IsForced))
+		err = cmp.Or(n.checkRemainingMachines(node), n.space.checkRemainingCapacity(node, request.IsForced),
+			n.space.checkRemainingDiskSpace(node, request.IsForced))
 	default:
 		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State,
 			request.State)
 	}
 	if err == nil {
 		node.State, node.DeclaredDeadSince = request.State, 0
-		node.StateRevision = c.markChanged(headerKey)
+		node.StateRevision = n.store.markChanged(headerKey)
 		if isDownWithData && node.IsLeaving() {
 			node.DeclaredDeadSince = node.DownSince
 		}
-		c.storeNode(node)
-		c.updateFormerRecordNode(node)
-		c.monitor.expectNodes(c.nodes)
+		n.store.storeNode(node)
+		n.recovery.updateFormerRecordNode(node)
+		n.monitor.expectNodes(n.store.nodes)
 	}
 	return err
 }
 
-func (c *controller) isStalledVoter(name string) bool {
-	stalledVoters, _ := c.monitor.stalledVoters.Load().([]string)
-	return slices.Contains(stalledVoters, name)
-}
-
 // isNodeWorking is false for a node that is down, and for a control node that sends heartbeats from a hung disk.
-func (c *controller) isNodeWorking(node cluster.Node) bool {
-	return node.DownSince == 0 && (node.IsLeaving() || !c.isStalledVoter(node.Name))
+func (n *nodeService) isNodeWorking(node cluster.Node) bool {
+	return node.DownSince == 0 && (node.IsLeaving() || !n.monitor.isStalledVoter(node.Name))
 }
 
 // checkRemainingMachines refuses to take away a node without which the cluster could not work.
-func (c *controller) checkRemainingMachines(leaving cluster.Node) *controlclient.Error {
+func (n *nodeService) checkRemainingMachines(leaving cluster.Node) *controlclient.Error {
 	machines, availableCount, remainingCount := map[string]bool{}, 0, 0
-	for _, node := range c.getLayout().ListNodes(leaving.Role) {
+	for _, node := range n.store.getLayout().ListNodes(leaving.Role) {
 		// A quorum recovery has removed the lost control nodes from Raft.
-		_, isMember := c.listMembers()[node.Name]
+		_, isMember := n.listMembers()[node.Name]
 		isFormerMember := node.Role == cluster.RoleControl && node.DownSince != 0 && !isMember
 		if node.Name != leaving.Name && !isLeaving(node) && !isFormerMember {
 			machines[node.Machine] = true
 			remainingCount++
-			if c.isNodeWorking(node) {
+			if n.isNodeWorking(node) {
 				availableCount++
 			}
 		}

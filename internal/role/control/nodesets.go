@@ -1,10 +1,12 @@
 package control
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/placement"
 	"github.com/faircam/faircam/internal/role/control/planner"
@@ -19,47 +21,59 @@ const (
 	maxBalancingRenewals = 20
 )
 
+// nodesetPolicy chooses the nodesets of new epochs, and marks the open epochs that would get a better one.
+type nodesetPolicy struct {
+	store   *stateStore
+	monitor *monitor
+	clock   *clock.Clock
+	logger  *slog.Logger
+	config  Config
+
+	// oneDomainUntil is set by checkStalledDomain.
+	oneDomainUntil time.Time
+}
+
 // markOutdatedNodesets asks writers for a new epoch where it would have a better nodeset, or would even out
 // the load of the record nodes.
-func (c *controller) markOutdatedNodesets() {
-	usable := c.listUsableRecordNodes()
-	for _, name := range c.findNodesWithOldestVideo() {
+func (p *nodesetPolicy) markOutdatedNodesets() {
+	usable := p.listUsableRecordNodes()
+	for _, name := range p.findNodesWithOldestVideo() {
 		node := usable[name]
 		node.Capacity.IsFull = false
 		usable[name] = node
 	}
 	best := rateNodeset(slices.Collect(maps.Keys(usable)), usable)
-	best.memberCount, best.pairCount = min(best.memberCount, c.config.NodesetSize),
+	best.memberCount, best.pairCount = min(best.memberCount, p.config.NodesetSize),
 		min(best.memberCount, placement.CopyCount)
-	isStable := c.areRecordNodesStable()
-	canSpan := isStable && !c.isOneDomainAllowed() && placement.CountDomains(c.getLayout().ListWritableNodes()) > 1
+	isStable := p.areRecordNodesStable()
+	canSpan := isStable && !p.isOneDomainAllowed() && placement.CountDomains(p.store.getLayout().ListWritableNodes()) > 1
 	markedCount, pendingCount := 0, 0
-	for _, camera := range c.cameras {
+	for _, camera := range p.store.cameras {
 		epoch, exists := camera.GetLatestEpoch()
 		switch {
 		case !exists || epoch.Seal != nil || camera.RemovedAt != 0:
 		case epoch.Outdated:
 			pendingCount++
-		case c.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && c.isOneDomainAllowed(),
-			markedCount < maxRenewals && (c.hasBetterNodeset(camera, &epoch, usable, best) ||
-				canSpan && c.needsSpanningEpoch(&epoch)):
-			c.markOutdated(camera.ID, epoch.Number)
+		case p.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && p.isOneDomainAllowed(),
+			markedCount < maxRenewals && (p.hasBetterNodeset(camera, &epoch, usable, best) ||
+				canSpan && p.needsSpanningEpoch(&epoch)):
+			p.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}
 	}
 	if markedCount == 0 && pendingCount < maxRenewals && isStable {
-		c.rebalanceNodesets()
+		p.rebalanceNodesets()
 	}
 }
 
 // listUsableRecordNodes returns the writable record nodes, and the active ones that may be restarting.
-func (c *controller) listUsableRecordNodes() map[string]cluster.Node {
+func (p *nodesetPolicy) listUsableRecordNodes() map[string]cluster.Node {
 	usable := map[string]cluster.Node{}
-	for _, node := range c.getLayout().ListWritableNodes() {
+	for _, node := range p.store.getLayout().ListWritableNodes() {
 		usable[node.Name] = node
 	}
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if node.State == cluster.NodeActive && node.DownSince != 0 && c.clock.Now().Sub(node.DownSince) < memberDownTimeout {
+	for _, node := range p.store.getLayout().ListNodes(cluster.RoleRecord) {
+		if node.State == cluster.NodeActive && node.DownSince != 0 && p.clock.Now().Sub(node.DownSince) < memberDownTimeout {
 			usable[node.Name] = node
 		}
 	}
@@ -68,20 +82,20 @@ func (c *controller) listUsableRecordNodes() map[string]cluster.Node {
 
 // needsPlainEpoch reports whether the writer is blocked because the members that are up and have a working disk
 // contain no write quorum, and would not be in a new epoch. That is the case when one of two failure domains fails.
-func (c *controller) needsPlainEpoch(camera *cluster.Camera, epoch *cluster.Epoch) bool {
+func (p *nodesetPolicy) needsPlainEpoch(camera *cluster.Camera, epoch *cluster.Epoch) bool {
 	listRunning := func(nodeset []string) []string {
 		return slices.DeleteFunc(slices.Clone(nodeset), func(member string) bool {
-			return c.nodes[member].DownSince != 0 || c.nodes[member].HasNoWorkingDisk()
+			return p.store.nodes[member].DownSince != 0 || p.store.nodes[member].HasNoWorkingDisk()
 		})
 	}
 	return epoch.Domains != nil && !epoch.HasWriteQuorum(listRunning(epoch.Nodeset)) &&
-		len(listRunning(c.chooseNodeset(camera, epoch.Owner))) >= placement.CopyCount
+		len(listRunning(p.chooseNodeset(camera, epoch.Owner))) >= placement.CopyCount
 }
 
 // needsSpanningEpoch reports whether the epoch accepts two copies in one failure domain, although its writer
 // can avoid that.
-func (c *controller) needsSpanningEpoch(epoch *cluster.Epoch) bool {
-	return c.getLayout().AllowsQuorumInOneDomain(epoch)
+func (p *nodesetPolicy) needsSpanningEpoch(epoch *cluster.Epoch) bool {
+	return p.store.getLayout().AllowsQuorumInOneDomain(epoch)
 }
 
 // nodesetRating counts the usable machines of a nodeset, those among its first two members, and their failure
@@ -116,55 +130,63 @@ func (r nodesetRating) exceedsInAnyCount(other nodesetRating) bool {
 		r.spaceCount > other.spaceCount
 }
 
-func (c *controller) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usable map[string]cluster.Node,
+func (p *nodesetPolicy) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usable map[string]cluster.Node,
 	best nodesetRating) bool {
 	current := rateNodeset(epoch.Nodeset, usable)
 	if current.memberCount < len(epoch.Nodeset) && slices.ContainsFunc(epoch.Nodeset, func(member string) bool {
-		return c.nodes[member].IsLeaving()
+		return p.store.nodes[member].IsLeaving()
 	}) {
 		return true
 	}
 	return best.exceedsInAnyCount(current) &&
-		rateNodeset(c.chooseNodeset(camera, epoch.Owner), usable).exceedsInAnyCount(current)
+		rateNodeset(p.chooseNodeset(camera, epoch.Owner), usable).exceedsInAnyCount(current)
 }
 
 // areRecordNodesStable reports whether no record node has just started, or is about to return.
-func (c *controller) areRecordNodesStable() bool {
-	return !slices.ContainsFunc(c.getLayout().ListNodes(cluster.RoleRecord), func(node cluster.Node) bool {
+func (p *nodesetPolicy) areRecordNodesStable() bool {
+	return !slices.ContainsFunc(p.store.getLayout().ListNodes(cluster.RoleRecord), func(node cluster.Node) bool {
 		if node.DownSince != 0 {
-			return c.clock.Now().Sub(node.DownSince) < memberDownTimeout
+			return p.clock.Now().Sub(node.DownSince) < memberDownTimeout
 		}
-		health := c.monitor.getHealth(node.Name)
+		health := p.monitor.getHealth(node.Name)
 		return !health.isStable()
 	})
 }
 
-func (c *controller) rebalanceNodesets() {
-	imbalance := c.load.GetRecordImbalance(c.getLayout().Topology)
+func (p *nodesetPolicy) rebalanceNodesets() {
+	imbalance := p.store.load.GetRecordImbalance(p.store.getLayout().Topology)
 	markedCount := 0
-	for _, camera := range c.cameras {
+	for _, camera := range p.store.cameras {
 		if len(imbalance) == 0 || markedCount == maxBalancingRenewals {
 			return
 		}
 		epoch, _ := camera.GetLatestEpoch()
-		if c.isSettled(camera) && imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset,
-			c.chooseNodeset(camera, epoch.Owner)) {
-			c.markOutdated(camera.ID, epoch.Number)
+		if p.isSettled(camera) && imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset,
+			p.chooseNodeset(camera, epoch.Owner)) {
+			p.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}
 	}
 }
 
-func (c *controller) markOutdated(cameraID string, epochNumber uint32) {
-	if camera, epoch, err := c.copyEpoch(cameraID, epochNumber); err == nil {
+func (p *nodesetPolicy) markOutdated(cameraID string, epochNumber uint32) {
+	if camera, epoch, err := p.store.copyEpoch(cameraID, epochNumber); err == nil {
 		epoch.Outdated = true
-		c.storeCamera(camera)
-		c.hasPendingWork = true
+		p.store.storeCamera(camera)
+		p.store.hasPendingWork = true
 	}
 }
 
 // isSettled reports whether a camera may get a new epoch only for the sake of balance.
-func (c *controller) isSettled(camera *cluster.Camera) bool {
+func (p *nodesetPolicy) isSettled(camera *cluster.Camera) bool {
 	epoch, _ := camera.GetLatestEpoch()
-	return planner.MayRebalance(camera) && c.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
+	return planner.MayRebalance(camera) && p.clock.Now().Sub(epoch.OpenedAt) >= stablePeriod
+}
+
+func (p *nodesetPolicy) chooseNodeset(camera *cluster.Camera, writer string) []string {
+	layout := p.store.getLayout()
+	if layout.recordSubsets[writer] == nil {
+		layout.recordSubsets[writer] = layout.GetRecordSubset(writer)
+	}
+	return p.store.load.ChooseNodeset(camera, writer, p.preferOldestVideo(layout.recordSubsets[writer]), p.config.NodesetSize)
 }

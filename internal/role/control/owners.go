@@ -1,9 +1,11 @@
 package control
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/planner"
 )
@@ -11,24 +13,49 @@ import (
 // reconnectPeriod covers a record node's start after its first heartbeat, and a capture node's next connection attempt.
 const reconnectPeriod = 2 * time.Second
 
+// ownerAssigner feeds the planner with the capture nodes' reports, and stores its assignments.
+type ownerAssigner struct {
+	store    *stateStore
+	monitor  *monitor
+	clock    *clock.Clock
+	logger   *slog.Logger
+	metrics  *metrics
+	planner  *planner.State
+	nodesets *nodesetPolicy
+	members  *nodeService
+}
+
+func newPlannerState(loaded *state) *planner.State {
+	plannerState := planner.NewState()
+	for _, node := range loaded.nodes { // The layout omits removed nodes, whose failure only the planner can detect.
+		if node.Role == cluster.RoleCapture {
+			plannerState.SetNode(node)
+		}
+	}
+	for _, camera := range loaded.cameras {
+		plannerState.SetCamera(camera)
+	}
+	return plannerState
+}
+
 // runPlanner stores the planner's verdicts on the capture nodes and its changes to the cameras.
-func (c *controller) runPlanner() {
-	c.checkStalledDomain()
-	now, reports := c.monitor.listCaptureReports()
+func (o *ownerAssigner) runPlanner() {
+	o.nodesets.checkStalledDomain()
+	now, reports := o.monitor.listCaptureReports()
 	for name, report := range reports {
 		if report.Capture != nil {
-			report.Uptime = c.clock.Now().Sub(report.Capture.StartedAt)
+			report.Uptime = o.clock.Now().Sub(report.Capture.StartedAt)
 			report.DownRecordNodes = slices.DeleteFunc(slices.Clone(report.Capture.UnreachableRecordNodes),
-				func(record string) bool { return c.nodes[record].DownSince == 0 })
+				func(record string) bool { return o.store.nodes[record].DownSince == 0 })
 			report.UnreachableRecordCount = len(report.Capture.UnreachableRecordNodes) - len(report.DownRecordNodes)
-			report.RecordSilences = c.monitor.measureSilences(report.Capture.UnreachableRecordNodes, now)
+			report.RecordSilences = o.monitor.measureSilences(report.Capture.UnreachableRecordNodes, now)
 			reports[name] = report
 		}
 	}
-	changes := planner.Plan(c.planner, reports, now)
-	c.monitor.setSlowMachine(c.planner.FindSlowMachine())
-	if c.monitor.setCaptureConditions(c.planner.GetCondition) {
-		c.reconcileNodes()
+	changes := planner.Plan(o.planner, reports, now)
+	o.monitor.setSlowMachine(o.planner.FindSlowMachine())
+	if o.monitor.setCaptureConditions(o.planner.GetCondition) {
+		o.members.reconcileNodes()
 	}
 	type moveKey struct {
 		from   string
@@ -36,22 +63,22 @@ func (c *controller) runPlanner() {
 	}
 	moveCounts := map[moveKey]int{}
 	for _, change := range changes {
-		camera := *c.cameras[change.Camera]
+		camera := *o.store.cameras[change.Camera]
 		if change.Candidate != "" && change.Candidate != camera.Candidate {
-			c.metrics.trials.Inc()
+			o.metrics.trials.Inc()
 		}
 		if move := change.Move; move != nil {
 			camera.LastMove = *move
-			camera.LastMove.Time = c.clock.Now()
+			camera.LastMove.Time = o.clock.Now()
 			moveCounts[moveKey{move.From, move.Reason}]++
 		}
 		if applyAssignment(&camera, change.Assignment) {
-			c.storeCamera(camera)
+			o.store.storeCamera(camera)
 		}
 	}
 	for key, count := range moveCounts {
-		c.metrics.cameraMoves.WithLabelValues(string(key.reason)).Add(float64(count))
-		c.logger.Info("moving cameras", "from", key.from, "reason", key.reason, "camera_count", count)
+		o.metrics.cameraMoves.WithLabelValues(string(key.reason)).Add(float64(count))
+		o.logger.Info("moving cameras", "from", key.from, "reason", key.reason, "camera_count", count)
 	}
 }
 
@@ -78,19 +105,9 @@ func applyAssignment(camera *cluster.Camera, assignment planner.Assignment) bool
 	return assignment != previous
 }
 
-// isWriterHealthy reports whether the owner of camera's latest epoch is running, and has not lost the camera through a
-// fault of its own.
-func (c *controller) isWriterHealthy(camera *cluster.Camera) bool {
-	epoch, _ := camera.GetLatestEpoch()
-	writer, exists := c.nodes[epoch.Owner]
-	move := camera.LastMove
-	return exists && writer.DownSince == 0 &&
-		(epoch.Owner == camera.Owner || move.From == "" || move.From == epoch.Owner && move.Reason.IsPlanned())
-}
-
 // addCaptureWarnings adds the warnings of a capture node that is alive.
-func (c *controller) addCaptureWarnings(status *statusBuilder, name string, report *cluster.NodeReport) {
-	switch condition := c.planner.GetCondition(name); {
+func (o *ownerAssigner) addCaptureWarnings(status *statusBuilder, name string, report *cluster.NodeReport) {
+	switch condition := o.planner.GetCondition(name); {
 	case condition.IsImpaired:
 		status.addWarning("capture_isolated", name,
 			"%s has lost cameras because it received or stored them later than other nodes: check its network and CPU", name)
@@ -99,7 +116,7 @@ func (c *controller) addCaptureWarnings(status *statusBuilder, name string, repo
 			"%s has failed repeatedly and is not refilled for %s: check its log, then drain and undrain it to refill it now",
 			name, time.Until(condition.RefillTime).Round(time.Second))
 	}
-	if cameraIDs := c.planner.ListSilentStandbys(name); len(cameraIDs) > 0 {
+	if cameraIDs := o.planner.ListSilentStandbys(name); len(cameraIDs) > 0 {
 		status.addWarning("standby_without_video", name, "%s gets no video as the standby of %d critical cameras, such as %q, so "+
 			"a failure of their owner loses video and alerts: let it reach the cameras, and allow them more sessions",
 			name, len(cameraIDs), cameraIDs[0])

@@ -25,12 +25,12 @@ func TestFailedOwnerIsScatteredAndRefilledGradually(t *testing.T) {
 	runHarness(t, 4, 2, 120, func(t *testing.T, h *harness) {
 		delete(h.running, "capture-0")
 		h.advanceTime(time.Second)
-		require.Equal(t, 30, h.load.GetOwnedCount("capture-0"))
+		require.Equal(t, 30, h.store.load.GetOwnedCount("capture-0"))
 		h.advanceTime(tickInterval)
 		for _, name := range []string{"capture-1", "capture-2", "capture-3"} {
-			require.Equal(t, 40, h.load.GetOwnedCount(name))
+			require.Equal(t, 40, h.store.load.GetOwnedCount(name))
 		}
-		for _, camera := range h.cameras {
+		for _, camera := range h.store.cameras {
 			if latest, _ := camera.GetLatestEpoch(); len(camera.Epochs) > 1 {
 				expected := cluster.Move{From: "capture-0", Reason: cluster.MoveOwnerDead, Time: h.clock.Now()}
 				require.Equal(t, expected, camera.LastMove)
@@ -40,16 +40,16 @@ func TestFailedOwnerIsScatteredAndRefilledGradually(t *testing.T) {
 
 		h.startNode("capture-0", cluster.RoleCapture)
 		h.advanceTime(25 * time.Second)
-		require.Zero(t, h.load.GetOwnedCount("capture-0"))
-		require.Zero(t, h.nodes["capture-0"].DownSince)
+		require.Zero(t, h.store.load.GetOwnedCount("capture-0"))
+		require.Zero(t, h.store.nodes["capture-0"].DownSince)
 		h.advanceTime(time.Minute)
-		assert.InDelta(t, 30, h.load.GetOwnedCount("capture-0"), 2)
+		assert.InDelta(t, 30, h.store.load.GetOwnedCount("capture-0"), 2)
 	})
 }
 
 func TestNewOrStalledLeaderSuspectsOnlyNodesThatStaySilent(t *testing.T) {
 	for name, interrupt := range map[string]func(*harness){
-		"new":     func(h *harness) { h.electLeader(h.clone()) },
+		"new":     func(h *harness) { h.electLeader(h.store.clone()) },
 		"stalled": func(*harness) { time.Sleep(time.Minute) },
 	} {
 		runHarness(t, 3, 2, 30, func(t *testing.T, h *harness) {
@@ -58,12 +58,12 @@ func TestNewOrStalledLeaderSuspectsOnlyNodesThatStaySilent(t *testing.T) {
 			interrupt(h)
 			h.running = nil
 			h.advanceTime(1500 * time.Millisecond)
-			for _, node := range h.nodes {
+			for _, node := range h.store.nodes {
 				require.Zero(t, node.DownSince, name)
 			}
 			h.running = running
 			h.advanceTime(2500 * time.Millisecond) // The shared silence of 1.1 s has extended the timeout to 3.3 s.
-			assert.Equal(t, 15, h.load.GetOwnedCount("capture-1"), name)
+			assert.Equal(t, 15, h.store.load.GetOwnedCount("capture-1"), name)
 		})
 	}
 }
@@ -81,10 +81,10 @@ func TestMassFailureWaitsAndNeverOverloadsTheSurvivor(t *testing.T) {
 			delete(h.running, fmt.Sprint("capture-", index))
 		}
 		h.advanceTime(5 * time.Second)
-		require.Equal(t, 10, h.load.GetOwnedCount("capture-3"))
+		require.Equal(t, 10, h.store.load.GetOwnedCount("capture-3"))
 		h.advanceTime(time.Second)
-		assert.Equal(t, 20, h.load.GetOwnedCount("capture-3"))
-		assert.Equal(t, 20, h.buildStatus().UnassignedCount)
+		assert.Equal(t, 20, h.store.load.GetOwnedCount("capture-3"))
+		assert.Equal(t, 20, h.reporter.buildStatus().UnassignedCount)
 	})
 }
 
@@ -92,9 +92,9 @@ func TestUnansweredHeartbeatsDoNotKeepAnOwner(t *testing.T) {
 	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
 		h.running["capture-0"].IsRetry = true
 		h.advanceTime(2 * time.Second)
-		assert.Equal(t, 10, h.load.GetOwnedCount("capture-1"))
+		assert.Equal(t, 10, h.store.load.GetOwnedCount("capture-1"))
 		h.advanceTime(time.Minute)
-		assert.NotZero(t, h.nodes["capture-0"].DownSince)
+		assert.NotZero(t, h.store.nodes["capture-0"].DownSince)
 	})
 }
 
@@ -103,14 +103,14 @@ func TestFailoverIsSharedEvenWithAnEmptyNode(t *testing.T) {
 		h.startNode("empty", cluster.RoleCapture)
 		delete(h.running, "capture-0")
 		h.advanceTime(2 * time.Second)
-		assert.Zero(t, h.load.GetOwnedCount("capture-0"))
-		assert.LessOrEqual(t, h.load.GetOwnedCount("empty"), 30)
+		assert.Zero(t, h.store.load.GetOwnedCount("capture-0"))
+		assert.LessOrEqual(t, h.store.load.GetOwnedCount("empty"), 30)
 	})
 }
 
 func TestStaggeredShutdownAndColdStartMoveNoCamera(t *testing.T) {
 	runHarness(t, 3, 2, 30, func(t *testing.T, h *harness) {
-		before := h.clone()
+		before := h.store.clone()
 		for index := range 3 {
 			h.running[fmt.Sprint("capture-", index)].Report.Stopping = true
 			h.advanceTime(2 * tickInterval)
@@ -121,7 +121,7 @@ func TestStaggeredShutdownAndColdStartMoveNoCamera(t *testing.T) {
 			h.startNode(fmt.Sprint("capture-", index), cluster.RoleCapture)
 			h.advanceTime(2 * time.Second)
 		}
-		for id, camera := range h.cameras {
+		for id, camera := range h.store.cameras {
 			assert.Equal(t, before.cameras[id].Epochs, camera.Epochs)
 		}
 	})
@@ -133,7 +133,7 @@ func TestCameraThatFitsOnNoSingleNodeIsRefused(t *testing.T) {
 			h.startNode(fmt.Sprint("capture-", index), cluster.RoleCapture).Registration.Capacity.EncodeBytesPerSecond = 1e6
 		}
 		h.advanceTime(time.Second)
-		result := h.admitCamera(controlclient.CameraPut{ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 9}}, &admission{})
+		result := h.admission.admitCamera(controlclient.CameraPut{ID: "a", Spec: cluster.CameraSpec{BitrateMbps: 9}}, &admissionTotal{})
 		require.ErrorIs(t, result.Err, controlclient.ErrRefused)
 		assert.Equal(t, "encoder_cpu", result.Err.Resource)
 	})
@@ -148,18 +148,18 @@ func TestStandbyIsOnAnotherMachineAndSucceedsTheOwner(t *testing.T) {
 		for index := range 30 {
 			h.putCamera(fmt.Sprint(index), cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
 		}
-		before := h.clone()
+		before := h.store.clone()
 		delete(h.running, "capture-0")
 		delete(h.running, "capture-1")
 		h.advanceTime(time.Second + tickInterval)
-		for id, camera := range h.cameras {
+		for id, camera := range h.store.cameras {
 			expectedOwner := before.cameras[id].Owner
 			if h.running[expectedOwner] == nil {
 				expectedOwner = before.cameras[id].Standby
 			}
 			assert.Equal(t, expectedOwner, camera.Owner)
 			assert.Contains(t, h.running, camera.Standby)
-			assert.NotEqual(t, h.nodes[camera.Owner].Machine, h.nodes[camera.Standby].Machine)
+			assert.NotEqual(t, h.store.nodes[camera.Owner].Machine, h.store.nodes[camera.Standby].Machine)
 		}
 		assert.Empty(t, h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4}).Camera.Standby)
 	})
@@ -171,28 +171,28 @@ func TestPlannedMovesKeepAHealthyStandby(t *testing.T) {
 			h.putCamera(fmt.Sprint(index), cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
 		}
 		for _, state := range []cluster.NodeState{cluster.NodeDraining, cluster.NodeActive} {
-			before := h.clone()
+			before := h.store.clone()
 			h.changeNodeState("capture-0", state)
 			h.advanceTime(time.Minute)
 			for id, camera := range before.cameras {
 				if camera.Standby != "capture-0" {
-					assert.Equal(t, camera.Standby, h.cameras[id].Standby)
+					assert.Equal(t, camera.Standby, h.store.cameras[id].Standby)
 				}
 			}
 		}
-		assert.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+		assert.Equal(t, 10, h.store.load.GetOwnedCount("capture-0"))
 	})
 }
 
 func TestDrainedNodeTakesCamerasOnlyAsTheLastOneRunning(t *testing.T) {
 	runHarness(t, 2, 2, 10, func(t *testing.T, h *harness) {
 		h.changeNodeState("capture-0", cluster.NodeDraining)
-		require.Equal(t, 5, h.load.GetCameraCount("capture-0"), "it writes until its epochs are sealed")
+		require.Equal(t, 5, h.store.load.GetCameraCount("capture-0"), "it writes until its epochs are sealed")
 		h.advanceTime(time.Minute)
-		require.Zero(t, h.load.GetCameraCount("capture-0"))
+		require.Zero(t, h.store.load.GetCameraCount("capture-0"))
 		delete(h.running, "capture-1")
 		h.advanceTime(time.Second + tickInterval)
-		assert.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+		assert.Equal(t, 10, h.store.load.GetOwnedCount("capture-0"))
 	})
 }
 
@@ -220,7 +220,7 @@ func TestRecordNodeDrainsWhileTwoOthersRemain(t *testing.T) {
 		runHarness(t, 2, recordCount, 10, func(t *testing.T, h *harness) {
 			h.changeNodeState("record-0", cluster.NodeDraining)
 			h.advanceTime(10 * time.Second)
-			nodes := h.buildStatus().Nodes
+			nodes := h.reporter.buildStatus().Nodes
 			index := slices.IndexFunc(nodes, func(status controlclient.NodeStatus) bool {
 				return status.Node.Name == "record-0"
 			})

@@ -131,3 +131,14 @@ func areEpochsEqual(a, b *cluster.Epoch) bool {
 	return a.Number == b.Number && slices.Equal(a.Nodeset, b.Nodeset) && (a.Seal == nil) == (b.Seal == nil) &&
 		(a.Seal == nil || *a.Seal == *b.Seal)
 }
+
+// projectSettings leaves out the fields that change often for the roles that do not use them.
+func projectSettings(settings cluster.Settings, role cluster.Role) cluster.Settings {
+	if role == cluster.RoleRecord || role == cluster.RoleGateway {
+		return settings
+	}
+	return cluster.Settings{
+		Retention: settings.Retention, LeaderRevision: settings.LeaderRevision, Generation: settings.Generation,
+		MayBeTrialRestore: settings.MayBeTrialRestore, ClusterVersion: settings.ClusterVersion,
+	}
+}

@@ -42,14 +42,14 @@ func (a *inventoryAudit) pruneEpochs(camera *cluster.Camera, inventories map[uin
 }
 
 // deleteRemovedCameras forgets the removed cameras that have no video, hold or unacknowledged loss.
-func (c *controller) deleteRemovedCameras() {
-	for id, camera := range c.cameras {
-		if camera.RemovedAt != 0 && c.clock.Now().Sub(camera.RemovedAt) > minEpochLifetime &&
+func (l *lossAuditor) deleteRemovedCameras() {
+	for id, camera := range l.store.cameras {
+		if camera.RemovedAt != 0 && l.clock.Now().Sub(camera.RemovedAt) > minEpochLifetime &&
 			len(camera.Epochs)+len(camera.Holds) == 0 && !slices.ContainsFunc(camera.Losses, isUnacknowledged) &&
-			len(c.changedKeys) < maxBatchSize {
-			c.storeCameraTombstone(camera)
-			c.deleteCamera(id)
-			c.header.LastDeletedEpoch = max(c.header.LastDeletedEpoch, camera.LastEpoch)
+			len(l.store.changedKeys) < maxBatchSize {
+			l.access.storeCameraTombstone(camera)
+			l.store.deleteCamera(id)
+			l.store.header.LastDeletedEpoch = max(l.store.header.LastDeletedEpoch, camera.LastEpoch)
 		}
 	}
 }

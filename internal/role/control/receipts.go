@@ -26,35 +26,20 @@ func getRequestKey(request *controlclient.Request) string {
 
 func getDeletionKey(documentID string) string { return receiptPrefix + "deletion/" + documentID }
 
-func (c *controller) storeReceipt(key string, response *controlclient.Response, lifetime time.Duration) {
-	c.receipts[key] = receipt{Revision: c.markChanged(key), ExpiresAt: c.clock.Now().Add(lifetime), Response: response}
-}
-
-// executeAdministrationOnce answers the retry of a request that has changed the state with the first response.
-func (c *controller) executeAdministrationOnce(request *controlclient.Request,
-	response *controlclient.Response) (matched bool) {
-	if stored := c.receipts[getRequestKey(request)].Response; stored != nil {
-		*response = *stored
-		return true
-	}
-	previousCount := c.changeCount
-	matched = c.executeAdministration(request, response)
-	if c.changeCount != previousCount && validateKey("request ID", request.ID) == nil {
-		c.storeReceipt(getRequestKey(request), new(*response), responseLifetime)
-	}
-	return matched
+func (s *stateStore) storeReceipt(key string, response *controlclient.Response, lifetime time.Duration) {
+	s.receipts[key] = receipt{Revision: s.markChanged(key), ExpiresAt: s.clock.Now().Add(lifetime), Response: response}
 }
 
 // deleteExpiredReceipts causes no commit of its own for a few receipts.
-func (c *controller) deleteExpiredReceipts() {
-	if len(c.changedKeys) == 0 && len(c.receipts) < maxBatchSize {
+func (s *stateStore) deleteExpiredReceipts() {
+	if len(s.changedKeys) == 0 && len(s.receipts) < maxBatchSize {
 		return
 	}
-	now := c.clock.Now()
-	for key, stored := range c.receipts {
-		if stored.ExpiresAt < now && len(c.changedKeys) < maxBatchSize {
-			c.markChanged(key)
-			delete(c.receipts, key)
+	now := s.clock.Now()
+	for key, stored := range s.receipts {
+		if stored.ExpiresAt < now && len(s.changedKeys) < maxBatchSize {
+			s.markChanged(key)
+			delete(s.receipts, key)
 		}
 	}
 }

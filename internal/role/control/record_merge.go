@@ -13,16 +13,16 @@ import (
 // findLostRange reports whether a record comes from a state that this one does not continue, and after which revision
 // the two diverge. Revisions are times, and a restored state can start with its clock behind, so their order alone
 // cannot tell: a record is also lost if this state does not know its leader, or that leader has continued.
-func (c *controller) findLostRange(record *controlclient.Record) (lostAfter int64, isLost bool) {
-	for _, skipped := range slices.Concat(c.header.Skipped, c.header.LostRanges) {
+func (m *stateMerger) findLostRange(record *controlclient.Record) (lostAfter int64, isLost bool) {
+	for _, skipped := range slices.Concat(m.store.header.Skipped, m.store.header.LostRanges) {
 		if skipped.After < record.Revision && record.Revision < skipped.Before {
 			return skipped.After, true
 		}
 	}
-	if lastRevision, isKnown := c.header.findLeaderEnd(record.Settings.LeaderRevision); isKnown {
+	if lastRevision, isKnown := m.store.header.findLeaderEnd(record.Settings.LeaderRevision); isKnown {
 		return lastRevision, record.Revision > lastRevision
 	}
-	oldestRevision := c.header.Skipped[0].After
+	oldestRevision := m.store.header.Skipped[0].After
 	return oldestRevision, record.Settings.LeaderRevision != 0 && record.Revision > oldestRevision
 }
 
@@ -33,71 +33,71 @@ func isPlaceholder(camera *cluster.Camera) bool {
 
 // mergeRecord takes from a record node what the state lacks. Each node calls it before it obeys a new leader. Holds
 // are always merged. The rest is merged only from a lost revision, since the state may have dropped it on purpose.
-func (c *controller) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
-	c.adoptClusterVersion(record.Settings.ClusterVersion)
-	lostAfter, isLost := c.findLostRange(record)
-	if isLost && record.Settings.Generation == c.header.Settings.Generation {
-		c.noteRollback(lostAfter)
+func (m *stateMerger) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
+	m.version.adoptClusterVersion(record.Settings.ClusterVersion)
+	lostAfter, isLost := m.findLostRange(record)
+	if isLost && record.Settings.Generation == m.store.header.Settings.Generation {
+		m.recovery.noteRollback(lostAfter)
 	}
-	if latest := record.Settings.GetLatestExpiryTime(); isLost && latest > c.header.Settings.LostExpiryTime {
-		c.markChanged(headerKey)
-		c.header.Settings.LostExpiryTime = latest
+	if latest := record.Settings.GetLatestExpiryTime(); isLost && latest > m.store.header.Settings.LostExpiryTime {
+		m.store.markChanged(headerKey)
+		m.store.header.Settings.LostExpiryTime = latest
 	}
 	// Without a retention in either state, the expiry time follows from the disks and there is nothing to confirm.
-	hasRetention := record.Settings.Retention != 0 || c.header.Settings.Retention != 0
-	if isLost && hasRetention && record.Revision > c.header.Retention.ConfirmedRevision {
-		c.freezeExpiry(getRevisionTime(lostAfter))
+	hasRetention := record.Settings.Retention != 0 || m.store.header.Settings.Retention != 0
+	if isLost && hasRetention && record.Revision > m.store.header.Retention.ConfirmedRevision {
+		m.retention.freezeExpiry(getRevisionTime(lostAfter))
 		// The state may have advanced under an outdated retention. No node with a newer record has obeyed it yet.
-		c.markChanged(headerKey)
-		c.header.Settings.LostExpiryTime = c.header.Settings.GetLatestExpiryTime()
-		c.header.Settings.ExpiryTime = min(c.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
+		m.store.markChanged(headerKey)
+		m.store.header.Settings.LostExpiryTime = m.store.header.Settings.GetLatestExpiryTime()
+		m.store.header.Settings.ExpiryTime = min(m.store.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
 		// An earlier release drops RetentionRevision.
-		c.mergeRetention(record.Settings.Retention, cmp.Or(record.Settings.RetentionRevision, record.Revision))
+		m.mergeRetention(record.Settings.Retention, cmp.Or(record.Settings.RetentionRevision, record.Revision))
 	}
 	for _, camera := range record.Cameras {
 		if camera == nil || validateKey("camera id", camera.ID) != nil {
 			continue
 		}
 		if isLost {
-			c.mergeLostCamera(caller, camera, record.Revision)
-		} else if stored := c.cameras[camera.ID]; stored != nil {
+			m.mergeLostCamera(caller, camera, record.Revision)
+		} else if stored := m.store.cameras[camera.ID]; stored != nil {
 			if camera.AdmittedAt < stored.AdmittedAt && getRevisionTime(record.Revision) < stored.AdmittedAt {
 				continue // The record has an earlier camera with this ID, which was forgotten once it had no hold.
 			}
 			merged := *stored
 			if mergeHoldsAndLosses(&merged, stored, &cluster.Camera{Holds: camera.Holds}) {
-				c.storeCamera(merged)
+				m.store.storeCamera(merged)
 				isChanged = true
 			}
 		}
 	}
 	if isLost && len(record.AccessCopies) > 0 {
-		c.mergeAccessCopies(record.AccessCopies)
+		m.mergeAccessCopies(record.AccessCopies)
 	}
 	if isLost && !record.HasMore {
-		c.applyAccessBaseline()
-		c.noteLostRecord(caller)
-		c.noteLostMembership(record.Revision, record.Settings.RecordNodeCount, caller)
-		c.addMergedNode(caller, record.Settings.RecordNodeCount)
+		m.access.applyAccessBaseline()
+		m.recovery.noteLostRecord(caller)
+		m.recovery.noteLostMembership(record.Revision, record.Settings.RecordNodeCount, caller)
+		m.recovery.addMergedNode(caller, record.Settings.RecordNodeCount)
 	}
-	if c.epochGuard.mergedNodes != nil && !record.HasMore {
-		c.epochGuard.mergedNodes[caller] = true
+	if m.recovery.mergedNodes != nil && !record.HasMore {
+		m.recovery.mergedNodes[caller] = true
 	}
 	return isChanged || isLost
 }
 
 // mergeRetention takes the retention that a lost state had at revision, unless a later one is known.
-func (c *controller) mergeRetention(retention time.Duration, revision int64) {
-	if settings := &c.header.Settings; revision > settings.RetentionRevision {
-		c.markChanged(headerKey)
-		settings.Retention, settings.RetentionRevision, c.layout = retention, revision, nil
+func (m *stateMerger) mergeRetention(retention time.Duration, revision int64) {
+	if settings := &m.store.header.Settings; revision > settings.RetentionRevision {
+		m.store.markChanged(headerKey)
+		settings.Retention, settings.RetentionRevision = retention, revision
 	}
 }
 
 // mergeReadmissions takes the ended removals of a projection, so that an earlier record cannot leave the camera removed.
-func (c *controller) mergeReadmissions(projected *cluster.Camera) {
+func (m *stateMerger) mergeReadmissions(projected *cluster.Camera) {
 	for _, removal := range projected.Removals {
-		camera := *c.cameras[projected.ID]
+		camera := *m.store.cameras[projected.ID]
 		if isPlaceholder(&camera) || hasFormerAddress(&camera, projected) ||
 			slices.ContainsFunc(camera.Removals, removal.Overlaps) {
 			continue
@@ -107,21 +107,21 @@ func (c *controller) mergeReadmissions(projected *cluster.Camera) {
 		if camera.RemovedAt < removal.End {
 			camera.RemovedAt = 0
 		}
-		c.storeCamera(camera)
+		m.store.storeCamera(camera)
 	}
 }
 
 // mergeLostCamera merges the holds, losses and epochs of a record node's projection of a camera at revision.
-func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera, revision int64) {
-	if c.cameras[projected.ID] == nil {
-		c.logger.Warn("a camera is known only from record nodes: add it again to record it", "camera", projected.ID)
-		c.storeCamera(cluster.Camera{
+func (m *stateMerger) mergeLostCamera(caller string, projected *cluster.Camera, revision int64) {
+	if m.store.cameras[projected.ID] == nil {
+		m.logger.Warn("a camera is known only from record nodes: add it again to record it", "camera", projected.ID)
+		m.store.storeCamera(cluster.Camera{
 			ID: projected.ID, AdmittedAt: projected.AdmittedAt, ExpiredBefore: projected.ExpiredBefore,
-			RemovedAt: c.clock.Now(), Spec: cluster.CameraSpec{Site: projected.Spec.Site}, SiteHistory: projected.SiteHistory,
+			RemovedAt: m.clock.Now(), Spec: cluster.CameraSpec{Site: projected.Spec.Site}, SiteHistory: projected.SiteHistory,
 			MainURLChanges: projected.MainURLChanges,
 		})
 	}
-	c.mergeReadmissions(projected)
+	m.mergeReadmissions(projected)
 	recovered := *projected
 	recovered.Revision = 0 // Its other fields replace nothing, apart from an admin's removal.
 	if isPlaceholder(projected) {
@@ -130,16 +130,16 @@ func (c *controller) mergeLostCamera(caller string, projected *cluster.Camera, r
 	for _, epoch := range recovered.Epochs {
 		recovered.LastEpoch = max(recovered.LastEpoch, epoch.Number)
 	}
-	c.recoverCameraAt(&recovered, getRevisionTime(revision))
-	c.deletion.requestedCameras[projected.ID] = true
+	m.recoverCameraAt(&recovered, getRevisionTime(revision))
+	m.auditSchedule.requestedCameras[projected.ID] = true
 
 	// Repair may have added the caller to a nodeset after the backup.
-	camera := *c.cameras[projected.ID]
+	camera := *m.store.cameras[projected.ID]
 	camera.Epochs = slices.Clone(camera.Epochs)
 	for index, epoch := range camera.Epochs {
 		if _, isStored := projected.GetEpoch(epoch.Number); isStored && !slices.Contains(epoch.Nodeset, caller) {
 			camera.Epochs[index].Nodeset = append(slices.Clip(epoch.Nodeset), caller)
-			c.storeCamera(camera)
+			m.store.storeCamera(camera)
 			camera.Epochs = slices.Clone(camera.Epochs)
 		}
 	}

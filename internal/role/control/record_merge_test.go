@@ -13,21 +13,21 @@ import (
 func TestStaleRecordDoesNotRemoveACameraThatWasAddedAgain(t *testing.T) {
 	for _, order := range [][]int{{0, 1}, {1, 0}} {
 		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-			backup := h.clone()
-			require.Nil(t, h.removeCamera("0"))
+			backup := h.store.clone()
+			require.Nil(t, h.admission.removeCamera("0"))
 			records := []*controlclient.Record{h.buildRecord("record-0")}
 			h.advanceTime(time.Second)
 			h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
 			records = append(records, h.buildRecord("record-1"))
-			expected := h.cameras["0"].Removals
+			expected := h.store.cameras["0"].Removals
 			h.restoreBackup(backup)
 			for _, index := range order {
-				h.mergeRecord([]string{"record-0", "record-1"}[index], records[index])
+				h.merger.mergeRecord([]string{"record-0", "record-1"}[index], records[index])
 			}
-			require.Zero(t, h.cameras["0"].RemovedAt, "order %v", order)
-			require.Equal(t, expected, h.cameras["0"].Removals)
+			require.Zero(t, h.store.cameras["0"].RemovedAt, "order %v", order)
+			require.Equal(t, expected, h.store.cameras["0"].Removals)
 			h.advanceTime(stablePeriod)
-			require.Equal(t, "capture-0", h.cameras["0"].Owner)
+			require.Equal(t, "capture-0", h.store.cameras["0"].Owner)
 		})
 	}
 }
@@ -35,63 +35,63 @@ func TestStaleRecordDoesNotRemoveACameraThatWasAddedAgain(t *testing.T) {
 func TestRecordOfAnEarlierReleaseReturnsARetentionThatIsNewerThanTheBackup(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		setRetention := func(retention time.Duration) *controlclient.Record {
-			require.Nil(t, h.setRetention(retention, true))
-			h.header.Settings.RetentionRevision = 0
+			require.Nil(t, h.retention.setRetention(retention, true))
+			h.store.header.Settings.RetentionRevision = 0
 			h.advanceTime(time.Second)
 			return h.buildRecord("record-0")
 		}
 		beforeBackup := setRetention(time.Minute)
 		setRetention(time.Hour)
-		backup := h.clone()
+		backup := h.store.clone()
 		earlier, latest := setRetention(2*time.Hour), setRetention(3*time.Hour)
 		h.restoreBackup(backup)
-		require.Equal(t, time.Hour, h.header.Settings.Retention, "the restored node's flag is not the backup's retention")
-		h.mergeRecord("record-0", beforeBackup)
-		require.Equal(t, time.Hour, h.header.Settings.Retention)
-		h.mergeRecord("record-1", latest)
-		h.mergeRecord("record-2", earlier)
-		require.Equal(t, 3*time.Hour, h.header.Settings.Retention)
+		require.Equal(t, time.Hour, h.store.header.Settings.Retention, "the restored node's flag is not the backup's retention")
+		h.merger.mergeRecord("record-0", beforeBackup)
+		require.Equal(t, time.Hour, h.store.header.Settings.Retention)
+		h.merger.mergeRecord("record-1", latest)
+		h.merger.mergeRecord("record-2", earlier)
+		require.Equal(t, 3*time.Hour, h.store.header.Settings.Retention)
 	})
 }
 
 func TestDecommissionedRecordNodeDoesNotCountTowardTheMajorityOfARestore(t *testing.T) {
 	for _, isInBackup := range []bool{false, true} {
 		runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
-			h.setAccessKey([]byte("secret"))
-			backup, staleRecord := h.clone(), h.buildRecord("")
+			h.access.setAccessKey([]byte("secret"))
+			backup, staleRecord := h.store.clone(), h.buildRecord("")
 			h.startNode("record-3", cluster.RoleRecord)
 			h.advanceTime(time.Second)
 			h.changeNodeState("record-0", cluster.NodeDecommissioning)
 			h.advanceTime(time.Second)
 			record := h.buildRecord("")
 			if isInBackup {
-				backup = h.clone()
+				backup = h.store.clone()
 			} else {
-				record.AccessCopies = buildUpload(h.state).Documents
+				record.AccessCopies = buildUpload(h.store.state).Documents
 			}
 			h.restoreBackup(backup)
-			h.setAccessKey([]byte("secret"))
-			h.mergeRecord("record-0", staleRecord)
-			h.mergeRecord("record-1", record)
-			require.True(t, h.header.Settings.AreCredentialsSuspended, "record-2 and record-3 may have confirmed a revocation")
-			h.mergeRecord("record-2", record)
-			require.False(t, h.header.isRestoring())
+			h.access.setAccessKey([]byte("secret"))
+			h.merger.mergeRecord("record-0", staleRecord)
+			h.merger.mergeRecord("record-1", record)
+			require.True(t, h.store.header.Settings.AreCredentialsSuspended, "record-2 and record-3 may have confirmed a revocation")
+			h.merger.mergeRecord("record-2", record)
+			require.False(t, h.store.header.isRestoring())
 		})
 	}
 }
 
 func TestRecordReturnsAnOpenEpochThatOpenedBeforeTheEndOfAPrunedImport(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		camera := *h.cameras["0"]
+		camera := *h.store.cameras["0"]
 		epoch := cluster.Epoch{
 			Number: 2, Owner: "capture-0", Nodeset: []string{"record-0", "record-1"}, OpenedAt: h.clock.Now(),
 		}
 		camera.Epochs, camera.LastEpoch, camera.ExpiredBefore = []cluster.Epoch{epoch}, 3, epoch.OpenedAt.Add(time.Second)
-		h.storeCamera(camera)
+		h.store.storeCamera(camera)
 		record := h.buildRecord("record-0")
 		h.electSoleLeader(newState(), Config{restoreGeneration: 1})
-		h.mergeRecord("record-0", record)
-		require.Equal(t, []cluster.Epoch{epoch}, h.cameras["0"].Epochs)
+		h.merger.mergeRecord("record-0", record)
+		require.Equal(t, []cluster.Epoch{epoch}, h.store.cameras["0"].Epochs)
 	})
 }
 
@@ -100,24 +100,24 @@ func TestRecordReturnsAChangeOfSiteThatTheBackupLacks(t *testing.T) {
 		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 			camera := *h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "north"}).Camera
 			camera.Epochs, camera.LastEpoch = []cluster.Epoch{{Number: 1, Nodeset: []string{"record-0"}}}, 1
-			h.storeCamera(camera)
-			backup := h.clone()
+			h.store.storeCamera(camera)
+			backup := h.store.clone()
 			h.advanceTime(time.Second)
 			h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
-			require.Contains(t, listAffectedNodes(backup.cameras["0"], h.cameras["0"]), "record-0")
-			expected, record := h.cameras["0"].ListSitePeriods(), h.buildRecord("record-0")
+			require.Contains(t, listAffectedNodes(backup.cameras["0"], h.store.cameras["0"]), "record-0")
+			expected, record := h.store.cameras["0"].ListSitePeriods(), h.buildRecord("record-0")
 			h.electSoleLeader(newState(), Config{restoreGeneration: 1})
 			if !isBackupFirst {
-				h.mergeRecord("record-0", record)
-				require.Equal(t, expected, h.cameras["0"].ListSitePeriods())
+				h.merger.mergeRecord("record-0", record)
+				require.Equal(t, expected, h.store.cameras["0"].ListSitePeriods())
 			}
 			request := buildUpload(backup)
 			request.FromBackup = true
-			require.Nil(t, h.recoverObjects(request, true))
+			require.Nil(t, h.merger.recoverObjects(request, true))
 			if isBackupFirst {
-				h.mergeRecord("record-0", record)
+				h.merger.mergeRecord("record-0", record)
 			}
-			require.Equal(t, expected, h.cameras["0"].ListSitePeriods())
+			require.Equal(t, expected, h.store.cameras["0"].ListSitePeriods())
 		})
 	}
 }
@@ -130,26 +130,26 @@ func TestRestoreRecordsNoFormerAddressForANewSiteOrAfterItsRemoval(t *testing.T)
 		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 			camera := *h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "north", MainURL: "rtsp://old"}).Camera
 			camera.Epochs, camera.LastEpoch = []cluster.Epoch{{Number: 1, Nodeset: []string{"record-0"}}}, 1
-			h.storeCamera(camera)
+			h.store.storeCamera(camera)
 			if test.isRemoved {
-				require.Nil(t, h.removeCamera("0"))
+				require.Nil(t, h.admission.removeCamera("0"))
 			}
-			backup := buildUpload(h.clone())
+			backup := buildUpload(h.store.clone())
 			backup.FromBackup = true
 			h.advanceTime(time.Second)
 			expected := cluster.CameraSpec{BitrateMbps: 4, Site: test.site, MainURL: "rtsp://new"}
 			h.putCamera("0", expected)
-			record, view := h.buildRecord("record-0"), buildUpload(h.clone())
+			record, view := h.buildRecord("record-0"), buildUpload(h.store.clone())
 			h.electSoleLeader(newState(), Config{restoreGeneration: 1})
 			if !test.isBackupFirst {
-				h.mergeRecord("record-0", record)
+				h.merger.mergeRecord("record-0", record)
 			}
-			require.Nil(t, h.recoverObjects(backup, true))
-			h.mergeRecord("record-0", record)
-			require.NotZero(t, h.cameras["0"].RemovedAt, "%+v", test)
-			require.Nil(t, h.recoverObjects(view, false))
-			require.Zero(t, h.cameras["0"].RemovedAt, "%+v", test)
-			require.Equal(t, expected, h.cameras["0"].Spec)
+			require.Nil(t, h.merger.recoverObjects(backup, true))
+			h.merger.mergeRecord("record-0", record)
+			require.NotZero(t, h.store.cameras["0"].RemovedAt, "%+v", test)
+			require.Nil(t, h.merger.recoverObjects(view, false))
+			require.Zero(t, h.store.cameras["0"].RemovedAt, "%+v", test)
+			require.Equal(t, expected, h.store.cameras["0"].Spec)
 		})
 	}
 }

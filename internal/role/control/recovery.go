@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -26,10 +27,24 @@ type mergedCopy struct {
 	Revision   int64 `cbor:"Revision"`
 }
 
+// stateMerger returns what the state has lost from backups, views and record nodes.
+type stateMerger struct {
+	store           *stateStore
+	monitor         *monitor
+	clock           *clock.Clock
+	logger          *slog.Logger
+	auditSchedule   *auditSchedule
+	sharedDocuments *documentService
+	access          *accessCopier
+	recovery        *recoveryGuard
+	retention       *retentionPolicy
+	version         *versionService
+}
+
 // advanceMergedCopy returns the revision up to which the state had the history of request, and notes request if it is a
 // later, complete copy. Only such a copy shows that an object of the state was deleted.
-func (c *controller) advanceMergedCopy(request *controlclient.RecoverRequest, isComplete bool) (knownRevision int64) {
-	merged, knownRevision := c.header.Merged, request.LostAfter
+func (m *stateMerger) advanceMergedCopy(request *controlclient.RecoverRequest, isComplete bool) (knownRevision int64) {
+	merged, knownRevision := m.store.header.Merged, request.LostAfter
 	if merged.LostAfter != request.LostAfter {
 		merged = mergedCopy{}
 	}
@@ -39,20 +54,20 @@ func (c *controller) advanceMergedCopy(request *controlclient.RecoverRequest, is
 		knownRevision = max(knownRevision, merged.Revision)
 	}
 	if isComplete && request.Generation >= merged.Generation && request.Revision > merged.Revision {
-		c.markChanged(headerKey)
-		c.header.Merged = mergedCopy{LostAfter: request.LostAfter, Generation: request.Generation, Revision: request.Revision}
+		m.store.markChanged(headerKey)
+		m.store.header.Merged = mergedCopy{LostAfter: request.LostAfter, Generation: request.Generation, Revision: request.Revision}
 		if request.FromBackup {
-			c.header.Settings.ParentGeneration, c.header.Settings.ParentRevision = request.Generation, request.Revision
+			m.store.header.Settings.ParentGeneration, m.store.header.Settings.ParentRevision = request.Generation, request.Revision
 		}
 	}
 	return knownRevision
 }
 
 // recoverObjects merges the objects of a backup, or of a view that has changes which the state has lost.
-func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdministrator bool) *controlclient.Error {
-	isRecent := slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
+func (m *stateMerger) recoverObjects(request *controlclient.RecoverRequest, isAdministrator bool) *controlclient.Error {
+	isRecent := slices.ContainsFunc(m.store.header.Skipped, func(skipped revisionRange) bool {
 		// A suspended node could not upload its view before AcceptedRevision.
-		age := c.clock.Now().Sub(getRevisionTime(max(skipped.Before, c.header.Restore.AcceptedRevision)))
+		age := m.clock.Now().Sub(getRevisionTime(max(skipped.Before, m.store.header.Restore.AcceptedRevision)))
 		return skipped.After == request.LostAfter && age < recoveryPeriod
 	})
 	if isRestore := request.FromBackup && isAdministrator; !isRestore && !isRecent {
@@ -61,49 +76,49 @@ func (c *controller) recoverObjects(request *controlclient.RecoverRequest, isAdm
 	if err := checkRecoveredVersion(request.ClusterVersion); err != nil {
 		return err
 	}
-	c.adoptClusterVersion(request.ClusterVersion)
-	isComplete := isAdministrator && (request.HasAllDocuments || request.FromBackup && c.header.isRestoring())
-	knownRevision := c.advanceMergedCopy(request, isComplete)
+	m.version.adoptClusterVersion(request.ClusterVersion)
+	isComplete := isAdministrator && (request.HasAllDocuments || request.FromBackup && m.store.header.isRestoring())
+	knownRevision := m.advanceMergedCopy(request, isComplete)
 	if request.FromBackup && isAdministrator {
-		c.freezeExpiry(c.clock.Now())
-		if request.Retention != nil && c.header.isRestoring() { // The restored node's --retention can be any earlier one.
-			c.mergeRetention(*request.Retention, request.Revision)
+		m.retention.freezeExpiry(m.clock.Now())
+		if request.Retention != nil && m.store.header.isRestoring() { // The restored node's --retention can be any earlier one.
+			m.mergeRetention(*request.Retention, request.Revision)
 		}
-		c.noteLostMembership(request.Revision, countRecordNodes(slices.Values(request.Nodes)), "")
-		c.requireRecordMajority(request.Nodes)
+		m.recovery.noteLostMembership(request.Revision, countRecordNodes(slices.Values(request.Nodes)), "")
+		m.recovery.requireRecordMajority(request.Nodes)
 	}
 	isOutdated := request.Revision != 0 && request.Revision < knownRevision
-	if lastRevision, isKnown := c.header.findLeaderEnd(request.LeaderRevision); isKnown && request.Revision <= lastRevision {
-		c.omitDeletedObjects(request)
+	if lastRevision, isKnown := m.store.header.findLeaderEnd(request.LeaderRevision); isKnown && request.Revision <= lastRevision {
+		m.omitDeletedObjects(request)
 	}
 	for _, node := range request.Nodes {
-		c.recoverNode(node)
+		m.recoverNode(node)
 	}
-	c.monitor.expectNodes(c.nodes)
+	m.monitor.expectNodes(m.store.nodes)
 	for _, camera := range request.Cameras {
-		if camera != nil && validateKey("camera id", camera.ID) == nil && (!isOutdated || c.cameras[camera.ID] != nil) {
-			c.recoverCamera(camera)
-			c.applyCameraTombstone(camera.ID)
+		if camera != nil && validateKey("camera id", camera.ID) == nil && (!isOutdated || m.store.cameras[camera.ID] != nil) {
+			m.recoverCamera(camera)
+			m.applyCameraTombstone(camera.ID)
 		}
 	}
 	if !isAdministrator || isOutdated {
 		return nil
 	}
-	defer c.mergeUploadedAccess(request)
+	defer m.mergeUploadedAccess(request)
 	// A view of another generation, such as that of a concurrent recovery, may never have had what it lacks.
 	if request.HasAllDocuments && (request.Revision == 0 || knownRevision > request.LostAfter ||
-		slices.ContainsFunc(c.header.Skipped, func(skipped revisionRange) bool {
+		slices.ContainsFunc(m.store.header.Skipped, func(skipped revisionRange) bool {
 			return skipped.After == request.LostAfter && skipped.Generation == request.Generation
 		})) {
-		c.removeAbsentObjects(request, knownRevision)
+		m.removeAbsentObjects(request, knownRevision)
 	}
-	return c.recoverDocuments(request, knownRevision)
+	return m.recoverDocuments(request, knownRevision)
 }
 
 // omitDeletedObjects keeps a backup that the state continues from recording a forgotten camera, or rescheduling zones.
-func (c *controller) omitDeletedObjects(request *controlclient.RecoverRequest) {
+func (m *stateMerger) omitDeletedObjects(request *controlclient.RecoverRequest) {
 	request.Cameras = slices.DeleteFunc(request.Cameras, func(camera *cluster.Camera) bool {
-		return camera == nil || c.cameras[camera.ID] == nil
+		return camera == nil || m.store.cameras[camera.ID] == nil
 	})
 	request.Documents = slices.DeleteFunc(request.Documents, func(document controlclient.Document) bool {
 		return document.Kind == controlclient.SiteTimeZoneKind
@@ -111,16 +126,16 @@ func (c *controller) omitDeletedObjects(request *controlclient.RecoverRequest) {
 }
 
 // recoverNode restores what a node's new registration cannot: its administrative state and join time.
-func (c *controller) recoverNode(recovered cluster.Node) {
-	if recovered.Name == c.monitor.leaderName && recovered.IsLeaving() { // An operator has put it back into service.
+func (m *stateMerger) recoverNode(recovered cluster.Node) {
+	if recovered.Name == m.monitor.leaderName && recovered.IsLeaving() { // An operator has put it back into service.
 		recovered.State = cluster.NodeActive
 	}
-	stored, exists := c.nodes[recovered.Name]
+	stored, exists := m.store.nodes[recovered.Name]
 	merged := stored
 	if !exists || stored.Revision < recovered.Revision {
 		merged = recovered
 	}
-	merged.IsAbsentSinceRestore = stored.IsAbsentSinceRestore || !exists && c.header.Restore.Generation != 0
+	merged.IsAbsentSinceRestore = stored.IsAbsentSinceRestore || !exists && m.store.header.Restore.Generation != 0
 	if exists {
 		newer := stored
 		// The end of a decommission has the StateRevision of its start.
@@ -130,33 +145,33 @@ func (c *controller) recoverNode(recovered cluster.Node) {
 		}
 		merged.State, merged.DeclaredDeadSince = newer.State, newer.DeclaredDeadSince
 		merged.StateRevision, merged.JoinedAt = newer.GetStateRevision(), min(stored.JoinedAt, recovered.JoinedAt)
-		if newer.IsDeclaredDead() && c.monitor.getHealth(merged.Name).registration == nil {
+		if newer.IsDeclaredDead() && m.monitor.getHealth(merged.Name).registration == nil {
 			merged.DownSince = cmp.Or(newer.DownSince, merged.DownSince)
 		}
 	}
 	if merged != stored {
-		c.storeNode(merged)
+		m.store.storeNode(merged)
 	}
 }
 
 // removeAbsentObjects removes the documents and cameras that are from up to knownRevision and that a later view lacks.
-func (c *controller) removeAbsentObjects(request *controlclient.RecoverRequest, knownRevision int64) {
+func (m *stateMerger) removeAbsentObjects(request *controlclient.RecoverRequest, knownRevision int64) {
 	documentIDs := map[string]bool{}
 	for _, document := range request.Documents {
 		documentIDs[getDocumentID(&document)] = true
 	}
-	for id, document := range c.documents {
+	for id, document := range m.store.documents {
 		if !documentIDs[id] && getOriginRevision(document) <= knownRevision {
-			c.removeDocument(id)
+			m.store.removeDocument(id)
 		}
 	}
 	if request.Revision == 0 {
 		return // It has no CameraIDs.
 	}
 	viewIDs := slices.Sorted(slices.Values(request.CameraIDs))
-	for id := range c.cameras {
+	for id := range m.store.cameras {
 		if _, isInView := slices.BinarySearch(viewIDs, id); !isInView {
-			c.removeForgottenCamera(id, knownRevision, request.Revision)
+			m.removeForgottenCamera(id, knownRevision, request.Revision)
 		}
 	}
 }
@@ -208,17 +223,17 @@ func getSiteChangeTime(camera *cluster.Camera) clock.Time {
 }
 
 // recoverCamera keeps the newer declaration of a camera, with the epochs, holds and losses of both versions.
-func (c *controller) recoverCamera(recovered *cluster.Camera) { c.recoverCameraAt(recovered, 0) }
+func (m *stateMerger) recoverCamera(recovered *cluster.Camera) { m.recoverCameraAt(recovered, 0) }
 
 // recoverCameraAt is recoverCamera for a version whose open epochs were still open at openAt.
-func (c *controller) recoverCameraAt(recovered *cluster.Camera, openAt clock.Time) {
-	stored := cmp.Or(c.cameras[recovered.ID], &cluster.Camera{AdmittedAt: recovered.AdmittedAt})
+func (m *stateMerger) recoverCameraAt(recovered *cluster.Camera, openAt clock.Time) {
+	stored := cmp.Or(m.store.cameras[recovered.ID], &cluster.Camera{AdmittedAt: recovered.AdmittedAt})
 	merged := *stored
 	isChanged := stored.Revision < recovered.Revision || isPlaceholder(stored) && recovered.Revision != 0
 	if isChanged {
 		merged = *recovered
 	}
-	isChanged = mergeDeclarations(&merged, stored, recovered, c.clock.Now()) || isChanged
+	isChanged = mergeDeclarations(&merged, stored, recovered, m.clock.Now()) || isChanged
 	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
 	isChanged = mergeHoldsAndLosses(&merged, stored, recovered) || isChanged
 	merged.Epochs = slices.Clone(stored.Epochs)
@@ -235,13 +250,13 @@ func (c *controller) recoverCameraAt(recovered *cluster.Camera, openAt clock.Tim
 	}
 	if isChanged {
 		merged.LastEpoch = max(stored.LastEpoch, recovered.LastEpoch)
-		if recovered.LastEpoch > stored.LastEpoch && recovered.LastEpoch >= c.epochGuard.floor {
+		if recovered.LastEpoch > stored.LastEpoch && recovered.LastEpoch >= m.recovery.epochFloor {
 			merged.LastEpoch += recoveryEpochGap
 		}
 		requestFence(&merged, stored)
-		c.withdrawLossesOfReleasedHolds(&merged, stored, recovered)
-		c.storeCamera(merged)
-		c.hasPendingWork = true
+		m.withdrawLossesOfReleasedHolds(&merged, stored, recovered)
+		m.store.storeCamera(merged)
+		m.store.hasPendingWork = true
 	}
 }
 
@@ -252,12 +267,12 @@ func hasPrunedEpoch(stored *cluster.Camera, epoch *cluster.Epoch, openAt clock.T
 }
 
 // withdrawLossesOfReleasedHolds drops the losses of expired video that was missed only because stored lacked a release.
-func (c *controller) withdrawLossesOfReleasedHolds(merged, stored, recovered *cluster.Camera) {
+func (m *stateMerger) withdrawLossesOfReleasedHolds(merged, stored, recovered *cluster.Camera) {
 	for _, hold := range stored.Holds {
-		expired, isExpired := intersectIntervals(hold.Stored, clock.Interval{End: c.header.Settings.GetLatestExpiryTime()})
+		expired, isExpired := intersectIntervals(hold.Stored, clock.Interval{End: m.store.header.Settings.GetLatestExpiryTime()})
 		if isExpired && len(merged.Losses) > 0 && slices.Contains(merged.ReleasedHolds, hold.ID) {
 			merged.Losses = addLosses(subtractInterval(merged.Losses, expired), recovered.Losses)
-			c.deletion.requestedCameras[merged.ID] = true // Another hold may cover it.
+			m.auditSchedule.requestedCameras[merged.ID] = true // Another hold may cover it.
 		}
 	}
 }
@@ -266,19 +281,49 @@ func getOriginRevision(document controlclient.Document) int64 {
 	return cmp.Or(document.OriginRevision, document.Revision)
 }
 
-func (c *controller) recoverDocuments(request *controlclient.RecoverRequest, knownRevision int64) *controlclient.Error {
+func (m *stateMerger) recoverDocuments(request *controlclient.RecoverRequest, knownRevision int64) *controlclient.Error {
 	for _, document := range request.Documents {
 		id := getDocumentID(&document)
-		latestChange := max(getOriginRevision(c.documents[id]), knownRevision)
+		latestChange := max(getOriginRevision(m.store.documents[id]), knownRevision)
 		if !request.FromBackup {
-			latestChange = max(latestChange, c.receipts[getDeletionKey(id)].Revision)
+			latestChange = max(latestChange, m.store.receipts[getDeletionKey(id)].Revision)
 		}
 		if getOriginRevision(document) > latestChange && document.Kind != controlclient.AccessCopyKind {
 			document.OriginRevision, document.Revision = getOriginRevision(document), controlclient.AnyRevision
-			if _, err := c.putDocument(&document); err != nil {
+			if _, err := m.sharedDocuments.putDocument(&document); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// mergeHoldsAndLosses gives merged the holds, releases and losses of both versions of a camera, because only a release
+// ends a hold. It reports whether they differ from those of stored.
+func mergeHoldsAndLosses(merged, stored, recovered *cluster.Camera) (isChanged bool) {
+	merged.ReleasedHolds = stored.ReleasedHolds
+	for _, id := range recovered.ReleasedHolds {
+		if !slices.Contains(merged.ReleasedHolds, id) && len(merged.ReleasedHolds) < 2*controlclient.MaxHoldsPerCamera {
+			merged.ReleasedHolds = append(slices.Clip(merged.ReleasedHolds), id)
+		}
+	}
+	excludedIDs := map[string]bool{summaryHoldID: true}
+	for _, id := range merged.ReleasedHolds {
+		excludedIDs[id] = true
+	}
+	merged.Holds = nil
+	recoveredIntervals := map[string]clock.Interval{}
+	for _, hold := range recovered.Holds {
+		recoveredIntervals[hold.ID] = hold.Stored
+	}
+	for _, hold := range slices.Concat(stored.Holds, recovered.Holds) {
+		if !excludedIDs[hold.ID] {
+			hold.Stored = uniteIntervals(hold.Stored, recoveredIntervals[hold.ID])
+			hold.IsEmpty = hold.IsEmpty && hold.Stored.End == 0
+			merged.Holds, excludedIDs[hold.ID] = append(merged.Holds, hold), true
+		}
+	}
+	merged.Losses = addLosses(stored.Losses, recovered.Losses)
+	return !slices.Equal(merged.Holds, stored.Holds) || !slices.Equal(merged.Losses, stored.Losses) ||
+		len(merged.ReleasedHolds) != len(stored.ReleasedHolds)
 }

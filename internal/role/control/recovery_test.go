@@ -32,7 +32,7 @@ func (h *harness) setOutput(key, value string) {
 
 func (h *harness) listOutputs() map[string]string {
 	values := map[string]string{}
-	for _, document := range h.documents {
+	for _, document := range h.store.documents {
 		values[document.Key] = string(document.Value)
 	}
 	return values
@@ -40,7 +40,7 @@ func (h *harness) listOutputs() map[string]string {
 
 func (h *harness) uploadView(view state) {
 	request := buildUpload(view)
-	request.LostAfter, request.HasAllDocuments = h.header.Skipped[len(h.header.Skipped)-1].After, true
+	request.LostAfter, request.HasAllDocuments = h.store.header.Skipped[len(h.store.header.Skipped)-1].After, true
 	request.ParentGeneration, request.ParentRevision = view.header.Settings.ParentGeneration,
 		view.header.Settings.ParentRevision
 	require.Nil(h.t, h.administer(controlclient.Request{Recover: request}).Err)
@@ -53,29 +53,29 @@ func TestViewsReturnEveryLaterAdministrativeChangeInAnyOrder(t *testing.T) {
 				h.setOutput("deleted before the image", "1")
 				h.setOutput("deleted", "1")
 				h.setOutput("changed", "1")
-				views := []state{h.clone()}
+				views := []state{h.store.clone()}
 				h.setOutput("deleted before the image", "")
-				image := h.clone()
+				image := h.store.clone()
 				h.setOutput("temporary", "1")
 				h.setOutput("deleted after the loss", "1")
-				views = append(views, h.clone())
+				views = append(views, h.store.clone())
 				h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
-				require.Nil(t, h.removeCamera("1"))
-				require.Nil(t, h.removeCamera("2"))
-				h.deleteCamera("2")
+				require.Nil(t, h.admission.removeCamera("1"))
+				require.Nil(t, h.admission.removeCamera("2"))
+				h.store.deleteCamera("2")
 				h.changeNodeState("capture-2", cluster.NodeDraining)
 				h.setOutput("temporary", "")
 				h.setOutput("deleted", "")
 				h.setOutput("changed", "2")
-				views = append(views, h.clone())
+				views = append(views, h.store.clone())
 
 				if isRestore {
 					h.restoreBackup(image)
-					h.finishRestore()
+					h.recovery.finishRestore()
 				} else {
 					h.electSoleLeader(image, Config{})
-					for _, camera := range h.cameras { // as a failover does
-						h.storeCamera(*camera)
+					for _, camera := range h.store.cameras { // as a failover does
+						h.store.storeCamera(*camera)
 					}
 				}
 				h.advanceTime(time.Second)
@@ -85,11 +85,11 @@ func TestViewsReturnEveryLaterAdministrativeChangeInAnyOrder(t *testing.T) {
 					h.uploadView(views[index])
 				}
 				assert.Equal(t, map[string]string{"changed": "2"}, h.listOutputs(), "restore %t, order %v", isRestore, order)
-				assert.Equal(t, "south", h.cameras["0"].Spec.Site)
-				assert.Zero(t, h.cameras["0"].RemovedAt)
-				assert.NotZero(t, h.cameras["1"].RemovedAt)
-				assert.NotZero(t, h.cameras["2"].RemovedAt)
-				assert.Equal(t, cluster.NodeDraining, h.nodes["capture-2"].State)
+				assert.Equal(t, "south", h.store.cameras["0"].Spec.Site)
+				assert.Zero(t, h.store.cameras["0"].RemovedAt)
+				assert.NotZero(t, h.store.cameras["1"].RemovedAt)
+				assert.NotZero(t, h.store.cameras["2"].RemovedAt)
+				assert.Equal(t, cluster.NodeDraining, h.store.nodes["capture-2"].State)
 			})
 		}
 	}
@@ -97,100 +97,100 @@ func TestViewsReturnEveryLaterAdministrativeChangeInAnyOrder(t *testing.T) {
 
 func TestRecordNodesReturnALostRemovalAndRetention(t *testing.T) {
 	runHarness(t, 1, 2, 2, func(t *testing.T, h *harness) {
-		backup := h.clone()
-		require.Nil(t, h.removeCamera("0"))
-		require.Nil(t, h.removeCamera("1"))
-		require.Nil(t, h.setRetention(time.Hour, true))
+		backup := h.store.clone()
+		require.Nil(t, h.admission.removeCamera("0"))
+		require.Nil(t, h.admission.removeCamera("1"))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		record := h.buildRecord("record-0")
 		h.restoreBackup(backup)
 		h.putCamera("1", cluster.CameraSpec{BitrateMbps: 5})
-		h.mergeRecord("record-0", record)
-		assert.NotZero(t, h.cameras["0"].RemovedAt)
-		assert.Equal(t, backup.cameras["0"].Spec, h.cameras["0"].Spec)
-		assert.Zero(t, h.cameras["1"].RemovedAt, "it was declared again later")
-		assert.Equal(t, time.Hour, h.header.Settings.Retention)
+		h.merger.mergeRecord("record-0", record)
+		assert.NotZero(t, h.store.cameras["0"].RemovedAt)
+		assert.Equal(t, backup.cameras["0"].Spec, h.store.cameras["0"].Spec)
+		assert.Zero(t, h.store.cameras["1"].RemovedAt, "it was declared again later")
+		assert.Equal(t, time.Hour, h.store.header.Settings.Retention)
 	})
 }
 
 func TestBackupDoesNotOutrankAChangeWhoseDeclaredRevisionWasDropped(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		request := buildUpload(h.state)
+		request := buildUpload(h.store.state)
 		request.FromBackup = true
 		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
-		h.cameras["0"].DeclaredRevision = 0
-		require.Nil(t, h.recoverObjects(request, true))
-		assert.Equal(t, "south", h.cameras["0"].Spec.Site)
+		h.store.cameras["0"].DeclaredRevision = 0
+		require.Nil(t, h.merger.recoverObjects(request, true))
+		assert.Equal(t, "south", h.store.cameras["0"].Spec.Site)
 	})
 }
 
 func TestRevisionsOfASupersededLeaderThatContinuedAreAnotherHistory(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		record, sharedRevision := h.buildRecord("record-0"), h.header.Revision
-		h.electSoleLeader(h.state, Config{})
+		record, sharedRevision := h.buildRecord("record-0"), h.store.header.Revision
+		h.electSoleLeader(h.store.state, Config{})
 		h.advanceTime(time.Second)
 		h.setOutput("later", "1")
-		record.Revision = h.header.Revision
-		_, isLost := h.findLostRange(record)
+		record.Revision = h.store.header.Revision
+		_, isLost := h.merger.findLostRange(record)
 		assert.True(t, isLost)
 		for revision, expectedCount := range map[int64]int{sharedRevision: 0, record.Revision: 1} {
 			watcher := newWatcher("gateway", cluster.RoleGateway,
 				controlclient.WatchRequest{Revision: revision, LeaderRevision: record.Settings.LeaderRevision})
-			assert.Len(t, watcher.buildUpdate(&h.state, h.getLayout().Topology, nil).Cameras, expectedCount)
+			assert.Len(t, watcher.buildUpdate(&h.store.state, h.store.getLayout().Topology, nil).Cameras, expectedCount)
 		}
 	})
 }
 
 func TestViewOfAConcurrentRecoveryDeletesNothing(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
-		view := h.clone()
+		view := h.store.clone()
 		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
 		h.setOutput("kept", "1")
-		view.header.Revision, view.header.Settings.Generation = h.header.Revision+1, 1
-		h.electSoleLeader(h.state, Config{controlGeneration: 2})
+		view.header.Revision, view.header.Settings.Generation = h.store.header.Revision+1, 1
+		h.electSoleLeader(h.store.state, Config{controlGeneration: 2})
 		h.uploadView(view)
-		assert.Zero(t, h.cameras["0"].RemovedAt)
+		assert.Zero(t, h.store.cameras["0"].RemovedAt)
 		assert.Contains(t, h.listOutputs(), "kept")
 	})
 }
 
 func TestMergeOfAnAncestorRevivesNoCameraOrTimeZone(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		request := buildUpload(h.state)
-		request.FromBackup, request.LeaderRevision = true, h.header.Settings.LeaderRevision
+		request := buildUpload(h.store.state)
+		request.FromBackup, request.LeaderRevision = true, h.store.header.Settings.LeaderRevision
 		request.Documents = []controlclient.Document{{Kind: controlclient.SiteTimeZoneKind, Key: "north", Revision: 1}}
-		require.Nil(t, h.removeCamera("0"))
-		h.deleteCamera("0")
-		require.Nil(t, h.recoverObjects(request, true))
-		assert.Empty(t, h.cameras)
-		assert.Empty(t, h.documents)
+		require.Nil(t, h.admission.removeCamera("0"))
+		h.store.deleteCamera("0")
+		require.Nil(t, h.merger.recoverObjects(request, true))
+		assert.Empty(t, h.store.cameras)
+		assert.Empty(t, h.store.documents)
 	})
 }
 
 func TestRestoreKeepsNeitherAReleasedHoldNorItsLoss(t *testing.T) {
 	for _, isForgotten := range []bool{false, true} {
 		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-			camera, held := *h.cameras["0"], clock.Interval{Start: 1, End: 2}
+			camera, held := *h.store.cameras["0"], clock.Interval{Start: 1, End: 2}
 			camera.Holds = []cluster.Hold{{ID: "hold", Interval: held, Stored: held}}
-			h.storeCamera(camera)
+			h.store.storeCamera(camera)
 			h.advanceTime(tickInterval)
-			backup := h.clone()
-			require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "0", Hold: camera.Holds[0]}))
+			backup := h.store.clone()
+			require.Nil(t, h.holds.releaseHold(&controlclient.HoldRequest{Camera: "0", Hold: camera.Holds[0]}))
 			if isForgotten {
-				h.deleteCamera("0")
+				h.store.deleteCamera("0")
 			}
-			view := h.clone()
+			view := h.store.clone()
 
 			h.restoreBackup(backup)
 			time.Sleep(scanInterval)
-			h.runAudits()
-			require.Nil(t, h.deletion.running)
-			h.finishRestore()
-			h.header.Settings.LostExpiryTime, camera = held.End, *h.cameras["0"]
+			h.auditor.runAudits()
+			require.Nil(t, h.auditor.auditSchedule.running)
+			h.recovery.finishRestore()
+			h.store.header.Settings.LostExpiryTime, camera = held.End, *h.store.cameras["0"]
 			camera.Losses = []cluster.Loss{{Interval: held, Cause: cluster.CauseDataLost}}
-			h.storeCamera(camera)
+			h.store.storeCamera(camera)
 			h.uploadView(view)
-			assert.Empty(t, h.cameras["0"].Holds)
-			assert.Empty(t, h.cameras["0"].Losses)
+			assert.Empty(t, h.store.cameras["0"].Holds)
+			assert.Empty(t, h.store.cameras["0"].Losses)
 		})
 	}
 }
@@ -199,64 +199,64 @@ func TestHoldOfAForgottenCameraDoesNotReturn(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		request := &controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ID: "hold", Interval: clock.Interval{End: 1}}}
 		require.Nil(t, h.administer(controlclient.Request{PutHold: request}).Err)
-		backup, staleRecord := h.clone(), h.buildRecord("record-0")
-		require.Nil(t, h.releaseHold(request))
-		require.Nil(t, h.removeCamera("0"))
-		h.setAccessKey([]byte("secret"))
-		h.cameras["0"].Epochs = nil
+		backup, staleRecord := h.store.clone(), h.buildRecord("record-0")
+		require.Nil(t, h.holds.releaseHold(request))
+		require.Nil(t, h.admission.removeCamera("0"))
+		h.access.setAccessKey([]byte("secret"))
+		h.store.cameras["0"].Epochs = nil
 		time.Sleep(2 * minEpochLifetime)
-		h.deleteRemovedCameras()
+		h.auditor.deleteRemovedCameras()
 		h.advanceTime(time.Second)
 		record := h.buildRecord("record-0")
-		record.AccessCopies = buildUpload(h.state).Documents
+		record.AccessCopies = buildUpload(h.store.state).Documents
 		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
-		h.mergeRecord("record-0", staleRecord)
-		require.Empty(t, h.cameras["0"].Holds)
-		view := h.clone()
+		h.merger.mergeRecord("record-0", staleRecord)
+		require.Empty(t, h.store.cameras["0"].Holds)
+		view := h.store.clone()
 
 		h.restoreBackup(backup)
-		h.setAccessKey([]byte("secret"))
-		h.mergeRecord("record-0", record)
-		require.Empty(t, h.cameras["0"].Holds)
-		require.NotZero(t, h.cameras["0"].RemovedAt)
+		h.access.setAccessKey([]byte("secret"))
+		h.merger.mergeRecord("record-0", record)
+		require.Empty(t, h.store.cameras["0"].Holds)
+		require.NotZero(t, h.store.cameras["0"].RemovedAt)
 		h.uploadView(view)
-		require.Zero(t, h.cameras["0"].RemovedAt, "it was added again")
+		require.Zero(t, h.store.cameras["0"].RemovedAt, "it was added again")
 	})
 }
 
 func TestRestoreWithASlowClockRequestsTheViews(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		record := h.buildRecord("record-0")
-		h.restoreBackup(h.clone())
+		h.restoreBackup(h.store.clone())
 		h.running["record-0"].WallClockOffset = time.Minute
 		h.advanceTime(time.Second)
-		h.mergeRecord("record-0", record)
-		h.header.Settings.Generation = 1
+		h.merger.mergeRecord("record-0", record)
+		h.store.header.Settings.Generation = 1
 		watcher := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{
 			Revision: record.Revision + time.Minute.Microseconds(), LeaderRevision: record.Settings.LeaderRevision,
 		})
-		require.Equal(t, &controlclient.ViewUpdate{NeedsRecovery: true}, watcher.buildUpdate(&h.state, nil, nil))
+		require.Equal(t, &controlclient.ViewUpdate{NeedsRecovery: true}, watcher.buildUpdate(&h.store.state, nil, nil))
 	})
 }
 
 func TestRestoreMayBeATrialUntilARecordNodeReturns(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		record := h.buildRecord("record-0")
-		h.restoreBackup(h.clone())
-		h.finishRestore()
-		require.True(t, h.header.Settings.MayBeTrialRestore)
-		h.mergeRecord("record-0", record)
-		require.False(t, h.header.Settings.MayBeTrialRestore)
+		h.restoreBackup(h.store.clone())
+		h.recovery.finishRestore()
+		require.True(t, h.store.header.Settings.MayBeTrialRestore)
+		h.merger.mergeRecord("record-0", record)
+		require.False(t, h.store.header.Settings.MayBeTrialRestore)
 	})
 }
 
 func TestViewOfARecoveryAfterTheBackupReturnsDeletions(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		h.setOutput("deleted", "1")
-		backup := h.clone()
-		h.electSoleLeader(h.state, Config{controlGeneration: 1})
+		backup := h.store.clone()
+		h.electSoleLeader(h.store.state, Config{controlGeneration: 1})
 		h.setOutput("deleted", "")
-		view := h.clone()
+		view := h.store.clone()
 		h.restoreBackup(backup)
 		h.uploadView(view)
 		require.Empty(t, h.listOutputs())

@@ -14,22 +14,22 @@ import (
 // reserve it stays within admission's margin.
 const imbalanceShare = 0.03
 
-// rateSampleCount bounds deletionState.receivedRates. One sample covers only a second, and repair cannot return the
+// rateSampleCount bounds spaceEstimator.receivedRates. One sample covers only a second, and repair cannot return the
 // space that it takes during a dip.
 const rateSampleCount = int(time.Minute / maintenanceInterval)
 
 // measureDemand returns the admitted demand with the highest recent sample of the received rate, if that is lower. Each
 // call adds a sample, in which a capture node that is down counts with its last report.
-func (c *controller) measureDemand() placement.Demand {
-	demand, receivedBytesPerSecond := c.load.Total, 0.0
-	for _, node := range c.getLayout().ListNodes(cluster.RoleCapture) {
-		if report := c.monitor.getHealth(node.Name).report.Capture; report != nil {
+func (e *spaceEstimator) measureDemand() placement.Demand {
+	demand, receivedBytesPerSecond := e.store.load.Total, 0.0
+	for _, node := range e.store.getLayout().ListNodes(cluster.RoleCapture) {
+		if report := e.monitor.getHealth(node.Name).report.Capture; report != nil {
 			receivedBytesPerSecond += report.IngestBytesPerSecond
-		} else if c.load.GetOwnedCount(node.Name) > 0 {
+		} else if e.store.load.GetOwnedCount(node.Name) > 0 {
 			return demand
 		}
 	}
-	rates := &c.deletion.receivedRates
+	rates := &e.receivedRates
 	*rates = append((*rates)[max(len(*rates)+1-rateSampleCount, 0):], int64(receivedBytesPerSecond))
 	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, slices.Max(*rates))
 	return demand
@@ -44,22 +44,22 @@ type spaceNeed struct {
 // computeReservedBytes returns the part of each record node's available space that admitted recording will need. All
 // nodes together take two copies of new video. A failure domain takes at most one, so the nodes outside it take the other.
 // Each node takes its share by capacity, since a nodeset may have no other member in its domain.
-func (c *controller) computeReservedBytes(retention time.Duration) map[string]int64 {
+func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[string]int64 {
 	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
-	limit := findDiskSpaceLimit(c.computePermanentLimits())
-	cameraBytes := limit.GetUsage(c.load.Total)
+	limit := findDiskSpaceLimit(e.store.computePermanentLimits())
+	cameraBytes := limit.GetUsage(e.store.load.Total)
 	if cameraBytes > limit.MachineAmount {
 		retention = time.Duration(float64(retention) * limit.MachineAmount / cameraBytes)
 	}
 	need := spaceNeed{
-		retention: retention, bytesPerSecond: c.measureDemand().GetStoredBytesPerSecond(c.getLayout().GetSegmentDuration()),
+		retention: retention, bytesPerSecond: e.measureDemand().GetStoredBytesPerSecond(e.store.getLayout().GetSegmentDuration()),
 		// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
-		heldBytes: min(c.deletion.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / placement.CopyCount,
+		heldBytes: min(e.store.holdIndex.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / placement.CopyCount,
 	}
-	nodes, reports := c.getLayout().ListNodes(cluster.RoleRecord), c.listRecordReports()
+	nodes, reports := e.store.getLayout().ListNodes(cluster.RoleRecord), e.listRecordReports()
 	reservedBytes := map[string]int64{}
 	reserveSpace := func(nodes []cluster.Node, copyCount float64) {
-		share := c.computeReservedShare(nodes, reports, need, copyCount)
+		share := e.computeReservedShare(nodes, reports, need, copyCount)
 		for _, node := range nodes {
 			if report := reports[node.Name]; report != nil {
 				reservedBytes[node.Name] = max(reservedBytes[node.Name], int64(share*float64(report.AvailableBytes)))
@@ -67,7 +67,7 @@ func (c *controller) computeReservedBytes(retention time.Duration) map[string]in
 		}
 	}
 	reserveSpace(nodes, placement.CopyCount)
-	for _, domain := range c.listDomainsWithMostSpace(reports) {
+	for _, domain := range e.listDomainsWithMostSpace(reports) {
 		reserveSpace(slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
 			return node.GetFailureDomain() == domain
 		}), 1)
@@ -97,10 +97,10 @@ func (s *diskSpaceState) getReservedBytes(name string, availableBytes int64) int
 
 // listDomainsWithMostSpace returns the CopyCount failure domains with the most available space, which are those that
 // can have more than one copy needs. It returns none if only one domain takes writes, because both copies go there.
-func (c *controller) listDomainsWithMostSpace(reports map[string]*cluster.RecordReport) []string {
+func (e *spaceEstimator) listDomainsWithMostSpace(reports map[string]*cluster.RecordReport) []string {
 	availableBytes := map[string]int64{}
 	for name, report := range reports {
-		if node := c.nodes[name]; node.CanTakeWork() {
+		if node := e.store.nodes[name]; node.CanTakeWork() {
 			availableBytes[node.GetFailureDomain()] += report.AvailableBytes
 		}
 	}
@@ -113,14 +113,14 @@ func (c *controller) listDomainsWithMostSpace(reports map[string]*cluster.Record
 }
 
 // computeReservedShare returns the share of the available space of nodes that copyCount copies of need will take.
-func (c *controller) computeReservedShare(nodes []cluster.Node, reports map[string]*cluster.RecordReport, need spaceNeed,
+func (e *spaceEstimator) computeReservedShare(nodes []cluster.Node, reports map[string]*cluster.RecordReport, need spaceNeed,
 	copyCount float64) float64 {
 	var usage []cluster.UsageBucket
 	growthBytes, availableBytes, heldBytes := 0.0, 1.0, copyCount*need.heldBytes
 	for _, node := range nodes {
 		if report := reports[node.Name]; report != nil && !node.IsLeaving() {
 			var storedBytes int64
-			for _, bucket := range c.listUsage(map[string]*cluster.RecordReport{node.Name: report}, c.header.Settings.ExpiryTime) {
+			for _, bucket := range e.listUsage(map[string]*cluster.RecordReport{node.Name: report}, e.store.header.Settings.ExpiryTime) {
 				usage, storedBytes = append(usage, bucket), storedBytes+bucket.Bytes
 			}
 			// The space beyond the node's capacity is available only until its next volumes are preallocated or partly expired.
@@ -132,8 +132,22 @@ func (c *controller) computeReservedShare(nodes []cluster.Node, reports map[stri
 			growthBytes -= float64(node.Capacity.DiskBytes)
 		}
 	}
-	projection := c.projectSpace(usage, need.retention)
+	projection := e.projectSpace(usage, need.retention)
 	growthBytes += projection.computePeakBytesAtRate(copyCount * need.bytesPerSecond)
 	growthBytes += max(heldBytes, 0) // Held video above its estimate does not reduce what recording needs.
 	return min(max(growthBytes/availableBytes, 0), 1)
+}
+
+// listRepairTargets returns the available record nodes that have reported their free space.
+func (e *spaceEstimator) listRepairTargets() (targets []cluster.RepairTarget) {
+	for _, node := range e.store.getLayout().ListNodes(cluster.RoleRecord) {
+		if report := e.monitor.getHealth(node.Name).report.Record; node.IsAvailable() && report != nil {
+			targets = append(targets, cluster.RepairTarget{
+				Name: node.Name, Machine: node.Machine, Domain: node.GetFailureDomain(), Address: node.Address,
+				AvailableBytes: report.AvailableBytes, CapacityBytes: report.CapacityBytes,
+				ReservedBytes: e.diskSpace.getReservedBytes(node.Name, report.AvailableBytes),
+			})
+		}
+	}
+	return targets
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func (h *harness) sumReservedBytes() (reservedBytes int64) {
-	for _, target := range h.listRepairTargets() {
+	for _, target := range h.space.listRepairTargets() {
 		reservedBytes += target.ReservedBytes
 	}
 	return reservedBytes
@@ -33,29 +33,29 @@ func TestDipOfTheReceivedRateReleasesNoReservedSpace(t *testing.T) {
 
 func TestLowBitrateCamerasAtTheLimitFitWhileARackStaysDown(t *testing.T) {
 	runHarness(t, 2, 6, 0, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.assignThreeRacks()
 		for index := range 100 {
-			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
+			h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
 				{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 0.5}},
 			}})
 		}
-		require.NotEmpty(t, h.cameras)
+		require.NotEmpty(t, h.store.cameras)
 		h.advanceTime(time.Hour + 5*time.Minute)
 		var maxAge time.Duration
 		for range 150 {
 			h.advanceTime(time.Second)
-			maxAge = max(maxAge, h.clock.Now().Sub(h.header.Settings.ExpiryTime))
+			maxAge = max(maxAge, h.clock.Now().Sub(h.store.header.Settings.ExpiryTime))
 		}
 		require.Less(t, maxAge, 2*time.Hour)
 		// A commit of one segment has half a block of padding on average.
-		storedRate := h.load.Total.MainBytesPerSecond + h.load.Total.CameraCount*vfs.BlockSize/2
+		storedRate := h.store.load.Total.MainBytesPerSecond + h.store.load.Total.CameraCount*vfs.BlockSize/2
 		require.LessOrEqual(t, 2*float64(storedRate)*maxAge.Seconds(), 40e9, "the disks of two racks")
 	})
 }
 
 func (h *harness) sumSpareBytes(domain string) (spareBytes int64) {
-	for _, target := range h.listRepairTargets() {
+	for _, target := range h.space.listRepairTargets() {
 		if target.Domain == domain {
 			spareBytes += target.AvailableBytes - target.ReservedBytes
 		}
@@ -65,8 +65,8 @@ func (h *harness) sumSpareBytes(domain string) (spareBytes int64) {
 
 func TestRepairLeavesEachOfTwoRacksTheSpaceForOneCopy(t *testing.T) {
 	runHarness(t, 1, 6, 10, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
-		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.load.Total.MainBytesPerSecond)
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
+		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.store.load.Total.MainBytesPerSecond)
 		h.registerRecordNodes(6, func(index int, node *cluster.Node) {
 			node.Domain, node.Capacity.DiskBytes = fmt.Sprint("rack-", index/2), []int64{10e9, 10e9, 30e9}[index/2]
 		})
@@ -88,10 +88,10 @@ func TestRepairLeavesTheSpaceOfPreallocatedVolumes(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(7.2e9, time.Hour)
 		expectedBytes := h.sumReservedBytes() + 6*0.5e9
-		for _, report := range h.listRecordReports() {
+		for _, report := range h.space.listRecordReports() {
 			*report = cluster.RecordReport{AvailableBytes: 3.3e9, CapacityBytes: 11e9, Usage: report.Usage}
 		}
-		h.updateDiskSpace()
+		h.space.updateDiskSpace()
 		require.InEpsilon(t, expectedBytes, h.sumReservedBytes(), 0.01)
 	})
 }
@@ -99,10 +99,10 @@ func TestRepairLeavesTheSpaceOfPreallocatedVolumes(t *testing.T) {
 func TestSpaceThatExpiresBetweenProjectionsIsNotSpare(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(7.2e9, time.Hour)
-		expectedBytes := h.sumSpareBytes(h.nodes["record-0"].GetFailureDomain())
+		expectedBytes := h.sumSpareBytes(h.store.nodes["record-0"].GetFailureDomain())
 		require.Positive(t, expectedBytes)
-		h.listRecordReports()["record-0"].AvailableBytes += 0.3e9
-		require.Equal(t, expectedBytes, h.sumSpareBytes(h.nodes["record-0"].GetFailureDomain()))
+		h.space.listRecordReports()["record-0"].AvailableBytes += 0.3e9
+		require.Equal(t, expectedBytes, h.sumSpareBytes(h.store.nodes["record-0"].GetFailureDomain()))
 	})
 }
 
@@ -113,23 +113,23 @@ func TestRepairLeavesEachNodeTheSpaceForItsShare(t *testing.T) {
 			AvailableBytes: 7e9, CapacityBytes: 10e9, Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 3e9}},
 		}
 		h.advanceTime(2 * time.Second)
-		require.Zero(t, h.sumSpareBytes(h.nodes["record-0"].GetFailureDomain()), "it records 7.2 GB before its 3 GB expire")
-		require.Positive(t, h.sumSpareBytes(h.nodes["record-1"].GetFailureDomain()))
+		require.Zero(t, h.sumSpareBytes(h.store.nodes["record-0"].GetFailureDomain()), "it records 7.2 GB before its 3 GB expire")
+		require.Positive(t, h.sumSpareBytes(h.store.nodes["record-1"].GetFailureDomain()))
 	})
 }
 
 func TestAdmissionCountsThePaddingOfShortSegments(t *testing.T) {
 	runHarness(t, 1, 6, 0, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.startNode("capture-0", cluster.RoleCapture).Registration.Capacity.SegmentDuration = 100 * time.Millisecond
 		h.assignThreeRacks()
 		for index := range 100 {
-			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
+			h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
 				{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 0.5}},
 			}})
 		}
-		require.NotEmpty(t, h.cameras)
-		storedRate := h.load.Total.MainBytesPerSecond + 10*h.load.Total.CameraCount*vfs.BlockSize/2
+		require.NotEmpty(t, h.store.cameras)
+		storedRate := h.store.load.Total.MainBytesPerSecond + 10*h.store.load.Total.CameraCount*vfs.BlockSize/2
 		require.LessOrEqual(t, 2*float64(storedRate)*time.Hour.Seconds(), 40e9, "the disks of two racks")
 	})
 }

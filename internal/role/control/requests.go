@@ -1,9 +1,6 @@
 package control
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -18,14 +15,14 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	case role != cluster.RoleDetect && c.executeEpochChange(request, &response):
 	case isAdministrator && c.executeAdministrationOnce(request, &response):
 	case request.StoredRevision != 0 && role == cluster.RoleRecord:
-		c.deletion.storedRevisions[request.Caller] = request.StoredRevision
-		c.confirmHolds()
+		c.holds.storedRevisions[request.Caller] = request.StoredRevision
+		c.holds.confirmHolds()
 	case request.MergeRecord != nil && role == cluster.RoleRecord:
 		if response.Err = checkRecoveredVersion(request.MergeRecord.Settings.ClusterVersion); response.Err == nil {
-			response.IsMerged = c.mergeRecord(request.Caller, request.MergeRecord)
+			response.IsMerged = c.merger.mergeRecord(request.Caller, request.MergeRecord)
 		}
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):
-		response.Err = c.recoverObjects(request.Recover, isAdministrator)
+		response.Err = c.merger.recoverObjects(request.Recover, isAdministrator)
 	default:
 		response.Err = controlclient.ErrInvalid.WithMessage(
 			"the operation is unknown to the control leader, or not permitted for a %s node", role)
@@ -36,7 +33,7 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 		for name := range listCameraNodes(camera) {
 			if !referenced[name] && name != "" {
 				referenced[name] = true
-				if node, exists := c.nodes[name]; exists {
+				if node, exists := c.store.nodes[name]; exists {
 					response.Nodes = append(response.Nodes, node)
 				}
 			}
@@ -48,18 +45,18 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 func (c *controller) executeRead(request *controlclient.Request, response *controlclient.Response) (matched bool) {
 	switch {
 	case request.FetchRevision && request.AccessRevision != 0:
-		response.AccessCopies = c.countAccessCopies(request.AccessRevision)
+		response.AccessCopies = c.access.countAccessCopies(request.AccessRevision)
 	case request.FetchRevision:
 	case request.FetchNodes:
-		response.Nodes = c.listNodes()
-		response.ListedRevision = max(c.header.ListedRevision, c.header.Settings.RetentionRevision)
+		response.Nodes = c.store.listNodes()
+		response.ListedRevision = max(c.store.header.ListedRevision, c.store.header.Settings.RetentionRevision)
 	case request.FetchRepairTargets:
-		response.RepairTargets = c.listRepairTargets()
+		response.RepairTargets = c.space.listRepairTargets()
 	case request.GetStatus:
-		response.Status = c.buildStatus()
+		response.Status = c.reporter.buildStatus()
 	case request.FetchCameras != nil:
 		for _, id := range request.FetchCameras.IDs {
-			if camera := c.cameras[id]; camera != nil {
+			if camera := c.store.cameras[id]; camera != nil {
 				response.Cameras = append(response.Cameras, camera)
 			}
 		}
@@ -75,66 +72,57 @@ func (c *controller) executeEpochChange(request *controlclient.Request,
 	switch {
 	case request.OpenEpoch != nil && request.CallerRole == cluster.RoleCapture:
 		cameraID = request.OpenEpoch.Camera
-		response.EpochNumber, response.Err = c.openEpoch(request.Caller, request.OpenEpoch)
+		response.EpochNumber, response.Err = c.epochs.openEpoch(request.Caller, request.OpenEpoch)
 	case request.CommitSeal != nil:
 		cameraID, response.EpochNumber = request.CommitSeal.Camera, request.CommitSeal.Epoch
-		response.Err = c.commitSeal(request.CommitSeal)
+		response.Err = c.epochs.commitSeal(request.CommitSeal)
 	case request.ExtendNodeset != nil && request.CallerRole == cluster.RoleRecord:
 		cameraID, response.EpochNumber = request.ExtendNodeset.Camera, request.ExtendNodeset.Epoch
-		response.Err = c.extendNodeset(request.ExtendNodeset)
+		response.Err = c.epochs.extendNodeset(request.ExtendNodeset)
 	case request.ShrinkNodeset != nil && request.CallerRole == cluster.RoleRecord:
 		cameraID, response.EpochNumber = request.ShrinkNodeset.Camera, request.ShrinkNodeset.Epoch
-		response.Err = c.shrinkNodeset(request.ShrinkNodeset)
+		response.Err = c.epochs.shrinkNodeset(request.ShrinkNodeset)
 	default:
 		return false
 	}
 	if response.Err == nil {
-		response.Cameras = []*cluster.Camera{c.cameras[cameraID]}
+		response.Cameras = []*cluster.Camera{c.store.cameras[cameraID]}
 	}
 	return true
 }
 
 func (c *controller) executeAdministration(request *controlclient.Request,
 	response *controlclient.Response) (matched bool) {
-	switch response.Err = c.checkRequestPrecondition(request); {
+	switch response.Err = c.admission.checkRequestPrecondition(request); {
 	case response.Err != nil:
 	case request.PutCameras != nil:
-		response.PutResults = c.putCameras(request.PutCameras)
+		response.PutResults = c.admission.putCameras(request.PutCameras)
 	case request.RemoveCamera != nil:
-		response.Err = c.removeCamera(request.RemoveCamera.Camera)
+		response.Err = c.admission.removeCamera(request.RemoveCamera.Camera)
 	case request.PutHold != nil:
-		response.Err = c.putHold(request.PutHold)
+		response.Err = c.holds.putHold(request.PutHold)
 	case request.ReleaseHold != nil:
-		response.Err = c.releaseHold(request.ReleaseHold)
+		response.Err = c.holds.releaseHold(request.ReleaseHold)
 	case request.Retention != nil:
 		response.Err = c.executeRetentionRequest(request.Retention)
 	case request.AcceptCredentials && request.Caller == controlclient.AdministratorName:
-		c.finishRestore()
+		c.recovery.finishRestore()
 	case request.DisarmZone != nil:
-		response.Err = c.disarmZone(request.DisarmZone)
+		response.Err = c.admission.disarmZone(request.DisarmZone)
 	case request.SetNodeState != nil:
-		response.Err = c.setNodeState(request.SetNodeState)
+		response.Err = c.members.setNodeState(request.SetNodeState)
 	case request.FetchDocument != nil:
-		response.Document, response.Err = c.fetchDocument(request.FetchDocument)
+		response.Document, response.Err = c.sharedDocuments.fetchDocument(request.FetchDocument)
 	case request.PutDocument != nil:
-		response.Document, response.Err = c.putDocument(request.PutDocument, request.Guards...)
-		c.updateAccessCopy(request.PutDocument)
+		response.Document, response.Err = c.sharedDocuments.putDocument(request.PutDocument, request.Guards...)
+		c.access.updateAccessCopy(request.PutDocument)
 	case request.DeleteDocument != nil:
-		response.Err = c.deleteDocument(request.DeleteDocument, request.Guards...)
-		c.updateAccessCopy(request.DeleteDocument)
+		response.Err = c.sharedDocuments.deleteDocument(request.DeleteDocument, request.Guards...)
+		c.access.updateAccessCopy(request.DeleteDocument)
 	default:
 		return false
 	}
 	return true
-}
-
-// listNodes returns all nodes sorted by name.
-func (c *controller) listNodes() []cluster.Node {
-	nodes := make([]cluster.Node, 0, len(c.nodes))
-	for _, name := range slices.Sorted(maps.Keys(c.nodes)) {
-		nodes = append(nodes, c.nodes[name])
-	}
-	return nodes
 }
 
 func validateKey(field, value string) *controlclient.Error {
@@ -143,4 +131,33 @@ func validateKey(field, value string) *controlclient.Error {
 			controlclient.MaxKeyBytes)
 	}
 	return nil
+}
+
+// executeAdministrationOnce answers the retry of a request that has changed the state with the first response.
+func (c *controller) executeAdministrationOnce(request *controlclient.Request,
+	response *controlclient.Response) (matched bool) {
+	if stored := c.store.receipts[getRequestKey(request)].Response; stored != nil {
+		*response = *stored
+		return true
+	}
+	previousCount := c.store.changeCount
+	matched = c.executeAdministration(request, response)
+	if c.store.changeCount != previousCount && validateKey("request ID", request.ID) == nil {
+		c.store.storeReceipt(getRequestKey(request), new(*response), responseLifetime)
+	}
+	return matched
+}
+
+func (c *controller) executeRetentionRequest(request *controlclient.RetentionRequest) *controlclient.Error {
+	switch {
+	case request.Set != nil:
+		return c.retention.setRetention(*request.Set, request.IsConfirmed)
+	case request.ConfirmClock != nil:
+		return c.retention.confirmClock(*request.ConfirmClock)
+	case request.AcknowledgeLosses != nil:
+		c.auditor.acknowledgeLosses(*request.AcknowledgeLosses)
+		return nil
+	default:
+		return controlclient.ErrInvalid.WithMessage("the retention operation is unknown to the control leader")
+	}
 }

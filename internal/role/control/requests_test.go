@@ -15,9 +15,9 @@ func TestRetriedRequestDoesNotUndoALaterChangeUnderAnotherLeader(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
 		put := controlclient.Request{ID: "put", Caller: "gateway", CallerRole: cluster.RoleGateway,
 			PutCameras: &controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{{ID: "0"}}}}
-		follower := h.clone()
+		follower := h.store.clone()
 		require.Nil(t, h.executeRequest(&put).Err)
-		entries, err := h.takeEntries()
+		entries, err := h.store.takeEntries()
 		require.NoError(t, err)
 		for _, entry := range entries {
 			require.NoError(t, follower.applyEntry(entry))
@@ -27,21 +27,21 @@ func TestRetriedRequestDoesNotUndoALaterChangeUnderAnotherLeader(t *testing.T) {
 		removal := controlclient.Request{ID: "removal", RemoveCamera: &controlclient.CameraRequest{Camera: "0"}}
 		require.Nil(t, h.administer(removal).Err)
 		require.True(t, h.administer(put).PutResults[0].Created)
-		require.NotZero(t, h.cameras["0"].RemovedAt)
+		require.NotZero(t, h.store.cameras["0"].RemovedAt)
 		h.putCamera("0", cluster.CameraSpec{})
 		require.Nil(t, h.administer(removal).Err)
-		require.Zero(t, h.cameras["0"].RemovedAt)
+		require.Zero(t, h.store.cameras["0"].RemovedAt)
 
 		time.Sleep(2 * responseLifetime)
-		h.markChanged(headerKey)
+		h.store.markChanged(headerKey)
 		h.runMaintenance()
-		require.Empty(t, h.receipts)
+		require.Empty(t, h.store.receipts)
 	})
 }
 
 func TestLeaderEvaluatesThePreconditionOfARemovalOrDisarm(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		expected := new(controlclient.GetDeclaration(h.cameras["0"]))
+		expected := new(controlclient.GetDeclaration(h.store.cameras["0"]))
 		requests := []controlclient.Request{
 			{DisarmZone: &controlclient.DisarmRequest{Camera: "0", Until: clock.MaxTime, Expected: expected}},
 			{RemoveCamera: &controlclient.CameraRequest{Camera: "0", Expected: expected}},
@@ -50,7 +50,7 @@ func TestLeaderEvaluatesThePreconditionOfARemovalOrDisarm(t *testing.T) {
 		for _, request := range requests {
 			require.ErrorIs(t, h.administer(request).Err, controlclient.ErrPreconditionFailed)
 		}
-		*expected = controlclient.GetDeclaration(h.cameras["0"])
+		*expected = controlclient.GetDeclaration(h.store.cameras["0"])
 		for _, request := range requests {
 			require.Nil(t, h.administer(request).Err)
 		}
@@ -62,9 +62,9 @@ func TestListedRevisionAdvancesOnlyWithWhatGatewaysList(t *testing.T) {
 		requireAdvance := func(expected bool, change func(*cluster.Camera)) {
 			t.Helper()
 			h.advanceTime(tickInterval)
-			revision, camera := h.header.Revision, *h.cameras["0"]
+			revision, camera := h.store.header.Revision, *h.store.cameras["0"]
 			change(&camera)
-			h.storeCamera(camera)
+			h.store.storeCamera(camera)
 			var response controlclient.Response
 			h.executeRead(&controlclient.Request{FetchNodes: true}, &response)
 			require.Equal(t, expected, response.ListedRevision > revision)

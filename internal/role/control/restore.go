@@ -93,24 +93,24 @@ func (s *server) restrictRequest(request *controlclient.Request) *controlclient.
 }
 
 // suspendCredentials is part of the first transaction of a new state. generation is zero without a backup.
-func (c *controller) suspendCredentials(generation pki.Generation) {
-	c.header.Restore, c.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, true
-	c.header.Settings.MayBeTrialRestore = generation != 0
+func (g *recoveryGuard) suspendCredentials(generation pki.Generation) {
+	g.store.header.Restore, g.store.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, true
+	g.store.header.Settings.MayBeTrialRestore = generation != 0
 	if generation == 0 {
-		c.header.Restore = restoreState{Generation: pki.NewGeneration(c.clock.Now().Std()), HasNoBackup: true}
+		g.store.header.Restore = restoreState{Generation: pki.NewGeneration(g.clock.Now().Std()), HasNoBackup: true}
 	}
 }
 
 // requireRecordMajority sets RequiredCount from the nodes of a backup. One without record nodes may predate them.
-func (c *controller) requireRecordMajority(nodes []cluster.Node) {
-	if !c.header.Settings.AreCredentialsSuspended || c.header.Restore.RequiredCount != 0 {
+func (g *recoveryGuard) requireRecordMajority(nodes []cluster.Node) {
+	if !g.store.header.Settings.AreCredentialsSuspended || g.store.header.Restore.RequiredCount != 0 {
 		return
 	}
-	c.markChanged(headerKey)
-	restore := &c.header.Restore
+	g.store.markChanged(headerKey)
+	restore := &g.store.header.Restore
 	restore.RecordNodeCount = max(restore.RecordNodeCount, countRecordNodes(slices.Values(nodes)))
 	restore.RequiredCount = controlclient.GetRestoreMajority(restore.RecordNodeCount)
-	c.evaluateSuspension()
+	g.evaluateSuspension()
 }
 
 func countRecordNodes(nodes iter.Seq[cluster.Node]) (count int) {
@@ -122,107 +122,81 @@ func countRecordNodes(nodes iter.Seq[cluster.Node]) (count int) {
 	return count
 }
 
-func (c *controller) countAccessCopies(revision int64) (counts controlclient.AccessCopyCounts) {
-	for _, node := range c.getLayout().ListNodes(cluster.RoleRecord) {
-		if node.IsLeaving() {
-			continue
-		}
-		counts.RecordNodeCount++
-		report := c.monitor.getHealth(node.Name).report
-		if report.Record == nil || report.Record.StoredRevision < revision {
-			counts.OutdatedNodeCount++
-		}
-	}
-	return counts
-}
-
 // addMergedNode counts a record node whose record of the lost state is completely merged.
-func (c *controller) addMergedNode(name string, recordNodeCount int) {
-	restore := &c.header.Restore
-	if !c.header.isRestoring() || slices.Contains(restore.MergedNodes, name) {
+func (g *recoveryGuard) addMergedNode(name string, recordNodeCount int) {
+	restore := &g.store.header.Restore
+	if !g.store.header.isRestoring() || slices.Contains(restore.MergedNodes, name) {
 		return
 	}
-	c.markChanged(headerKey)
+	g.store.markChanged(headerKey)
 	restore.MergedNodes = append(slices.Clip(restore.MergedNodes), name)
 	restore.RecordNodeCount = max(restore.RecordNodeCount, recordNodeCount)
 	if isBackupPending := restore.RequiredCount == 0 && !restore.HasNoBackup; !isBackupPending {
 		restore.RequiredCount = max(restore.RequiredCount, controlclient.GetRestoreMajority(restore.RecordNodeCount))
 	}
-	c.evaluateSuspension()
+	g.evaluateSuspension()
 }
 
 // noteLostRecord takes from a record node of the lost state that the restore is no trial, and what time it is.
-func (c *controller) noteLostRecord(name string) {
-	if c.header.Settings.MayBeTrialRestore {
-		c.markChanged(headerKey)
-		c.header.Settings.MayBeTrialRestore = false
+func (g *recoveryGuard) noteLostRecord(name string) {
+	if g.store.header.Settings.MayBeTrialRestore {
+		g.store.markChanged(headerKey)
+		g.store.header.Settings.MayBeTrialRestore = false
 	}
-	if c.header.Settings.AreCredentialsSuspended {
-		revision := c.markChanged(headerKey) + max(c.monitor.getHealth(name).wallClockOffset.Microseconds(), 0)
-		c.header.Restore.LostBefore = max(c.header.Restore.LostBefore, revision)
+	if g.store.header.Settings.AreCredentialsSuspended {
+		revision := g.store.markChanged(headerKey) + max(g.monitor.getHealth(name).wallClockOffset.Microseconds(), 0)
+		g.store.header.Restore.LostBefore = max(g.store.header.Restore.LostBefore, revision)
 	}
 }
 
-func (c *controller) evaluateSuspension() {
-	restore, mergedCount := c.header.Restore, c.countMergedNodes()
+func (g *recoveryGuard) evaluateSuspension() {
+	restore, mergedCount := g.store.header.Restore, g.countMergedNodes()
 	if restore.RequiredCount != 0 && mergedCount >= restore.RequiredCount {
-		c.acceptCredentials()
-		c.finishCompleteRestore()
+		g.acceptCredentials()
+		g.finishCompleteRestore()
 	} else {
-		c.logger.Warn("credentials from before the restore are refused until more record nodes return their revocations",
+		g.logger.Warn("credentials from before the restore are refused until more record nodes return their revocations",
 			"merged_count", mergedCount, "required_count", restore.RequiredCount)
 	}
 }
 
-func (c *controller) acceptCredentials() {
-	if restore := &c.header.Restore; c.header.Settings.AreCredentialsSuspended {
-		c.logger.Info("credentials from before the restore are accepted", "merged_count", len(restore.MergedNodes),
+func (g *recoveryGuard) acceptCredentials() {
+	if restore := &g.store.header.Restore; g.store.header.Settings.AreCredentialsSuspended {
+		g.logger.Info("credentials from before the restore are accepted", "merged_count", len(restore.MergedNodes),
 			"required_count", restore.RequiredCount)
-		restore.AcceptedRevision = c.markChanged(headerKey)
-		c.header.Settings.AreCredentialsSuspended = false
+		restore.AcceptedRevision = g.store.markChanged(headerKey)
+		g.store.header.Settings.AreCredentialsSuspended = false
 	}
 }
 
 // finishCompleteRestore ends a restore whose missing record nodes are too few to be the only ones that know an epoch.
-func (c *controller) finishCompleteRestore() {
-	if c.header.isRestoring() && !c.header.Settings.AreCredentialsSuspended &&
-		c.countMissingRecordNodes() < placement.CopyCount {
-		c.finishRestore()
+func (g *recoveryGuard) finishCompleteRestore() {
+	if g.store.header.isRestoring() && !g.store.header.Settings.AreCredentialsSuspended &&
+		g.countMissingRecordNodes() < placement.CopyCount {
+		g.finishRestore()
 	}
 }
 
 // finishRestore stops waiting for record nodes.
-func (c *controller) finishRestore() {
-	if c.header.isRestoring() {
-		c.finishRecovery()
-		c.markChanged(headerKey)
-		c.acceptCredentials()
-		c.header.Restore.MergedNodes, c.header.Restore.RecordNodeCount = nil, 0
+func (g *recoveryGuard) finishRestore() {
+	if g.store.header.isRestoring() {
+		g.finishRecovery()
+		g.store.markChanged(headerKey)
+		g.acceptCredentials()
+		g.store.header.Restore.MergedNodes, g.store.header.Restore.RecordNodeCount = nil, 0
 	}
-	if c.header.LostMembership.NodeCount != 0 { // No decommission can name a node that only the lost state knew.
-		c.markChanged(headerKey)
-		c.header.LostMembership = lostMembership{}
+	if g.store.header.LostMembership.NodeCount != 0 { // No decommission can name a node that only the lost state knew.
+		g.store.markChanged(headerKey)
+		g.store.header.LostMembership = lostMembership{}
 	}
 }
 
-func (c *controller) addRestoreWarning(status *statusBuilder) {
-	if restore := c.header.Restore; c.header.isRestoring() {
+func (g *recoveryGuard) addRestoreWarning(status *statusBuilder) {
+	if restore := g.store.header.Restore; g.store.header.isRestoring() {
 		status.addWarning("restore_incomplete", "", "only %d of %d record nodes have returned since the restore, so no "+
 			"camera gets a new writer: join the others or, if they are lost, run `faircam accept-credentials`",
-			c.countMergedNodes(), restore.RecordNodeCount)
+			g.countMergedNodes(), restore.RecordNodeCount)
 	} else {
-		c.addRecoveryWarning(status)
+		g.addRecoveryWarning(status)
 	}
-}
-
-// raiseGeneration returns the requested revocation with the generation of the restore, or nil unless that is higher.
-// New certificates and join tokens thereby get that generation, and earlier join tokens are refused.
-func (c *controller) raiseGeneration(request *controlclient.Document) *controlclient.Document {
-	stored, generation := c.documents[getDocumentID(request)], c.header.Restore.Generation
-	isRevocation := request.Kind == controlclient.NodeRevocationKind || request.Kind == controlclient.JoinRevocationKind
-	if !isRevocation || pki.ParseGeneration(string(stored.Value)) >= generation {
-		return nil
-	}
-	stored.Kind, stored.Key, stored.Value = request.Kind, request.Key, []byte(generation.String())
-	return &stored
 }

@@ -29,17 +29,17 @@ type storingNode struct {
 // GetRecord implements retention.Control.
 func (n *storingNode) GetRecord() controlclient.Record {
 	index := cameraIndex{}
-	for _, camera := range n.cameras {
+	for _, camera := range n.harness.store.cameras {
 		index.replaceCamera(nil, camera)
 	}
 	update := newWatcher("record-0", cluster.RoleRecord, controlclient.WatchRequest{}).
-		buildUpdate(&n.state, n.getLayout().Topology, index)
+		buildUpdate(&n.harness.store.state, n.harness.store.getLayout().Topology, index)
 	return controlclient.Record{Revision: update.Revision, Settings: update.Settings, Cameras: update.Cameras}
 }
 
 // MergeRecord implements retention.Control.
 func (n *storingNode) MergeRecord(_ context.Context, record controlclient.Record) error {
-	n.mergeRecord("record-0", &record)
+	n.merger.mergeRecord("record-0", &record)
 	return nil
 }
 
@@ -82,14 +82,14 @@ var leaderChanges = map[string]func(h *harness, backup state){
 		h.electSoleLeader(newState(), Config{restoreGeneration: pki.Generation(generation), controlGeneration: generation})
 		request := buildUpload(backup)
 		request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
-		require.Nil(h.t, h.recoverObjects(request, true))
+		require.Nil(h.t, h.merger.recoverObjects(request, true))
 	},
 	"recover-quorum": func(h *harness, backup state) {
 		h.electSoleLeader(backup, Config{controlGeneration: time.Now().UnixMicro()})
 	},
 	"old disk": func(h *harness, backup state) { h.electSoleLeader(backup, Config{}) },
 	// The camera has never declared its rate, and its excess must still be evicted.
-	"election": func(h *harness, _ state) { h.electSoleLeader(h.state, Config{}) },
+	"election": func(h *harness, _ state) { h.electSoleLeader(h.store.state, Config{}) },
 }
 
 func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
@@ -97,13 +97,13 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 		for _, isRestarted := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s, restarted %t", name, isRestarted), func(t *testing.T) {
 				runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-					require.Nil(t, h.setRetention(100*time.Second, true))
+					require.Nil(t, h.retention.setRetention(100*time.Second, true))
 					h.putCamera("0", cluster.CameraSpec{BitrateMbps: 0.5})
 					h.advanceTime(time.Second)
 					n := &storingNode{harness: h, disk: vfs.NewMemory()}
 					n.openStore()
 					defer func() { require.NoError(t, n.store.Close()) }()
-					backup, epoch := h.clone(), h.cameras["0"].LastEpoch
+					backup, epoch := h.store.clone(), h.store.cameras["0"].LastEpoch
 					if name != "election" {
 						h.putCamera("0", cluster.CameraSpec{BitrateMbps: 3})
 					}
@@ -114,15 +114,15 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 					partnerRecord := h.buildRecord("record-1")
 
 					replaceLeader(h, backup)
-					h.mergeRecord("record-1", partnerRecord)
+					h.merger.mergeRecord("record-1", partnerRecord)
 					n.updateView()
 					h.advanceTime(time.Second)
 					if isRestarted {
 						require.NoError(t, n.store.Close())
-						h.markChanged(headerKey)
+						h.store.markChanged(headerKey)
 						n.openStore()
 					}
-					require.InDelta(t, 0.5, h.cameras["0"].Spec.BitrateMbps, 0)
+					require.InDelta(t, 0.5, h.store.cameras["0"].Spec.BitrateMbps, 0)
 					n.store.SetSpaceShort(true)
 					time.Sleep(10 * time.Second)
 					require.Equal(t, name == "election", n.store.GetEviction("0").End != 0)
@@ -136,23 +136,23 @@ func TestVideoFromAfterControlLostItsStateIsExcess(t *testing.T) {
 	for name, replaceLeader := range leaderChanges {
 		t.Run(name, func(t *testing.T) {
 			runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-				require.Nil(t, h.setRetention(100*time.Second, true))
+				require.Nil(t, h.retention.setRetention(100*time.Second, true))
 				h.putCamera("0", cluster.CameraSpec{BitrateMbps: 0.5})
 				h.advanceTime(time.Second)
 				n := &storingNode{harness: h, disk: vfs.NewMemory()}
 				n.openStore()
 				defer func() { require.NoError(t, n.store.Close()) }()
-				backup, epoch := h.clone(), h.cameras["0"].LastEpoch
+				backup, epoch := h.store.clone(), h.store.cameras["0"].LastEpoch
 				h.putCamera("1", cluster.CameraSpec{BitrateMbps: 0.5})
 				n.updateView()
 				partnerRecord := h.buildRecord("record-1")
 				replaceLeader(h, backup)
-				h.mergeRecord("record-1", partnerRecord)
+				h.merger.mergeRecord("record-1", partnerRecord)
 				n.updateView()
 
 				n.fillDisk(epoch)
 				require.NoError(t, n.store.Close())
-				h.markChanged(headerKey)
+				h.store.markChanged(headerKey)
 				h.advanceTime(time.Second)
 				n.openStore()
 				n.store.SetSpaceShort(true)

@@ -18,30 +18,16 @@ const (
 	minReportedClockStep = maxExpiryInterval
 )
 
-func (c *controller) executeRetentionRequest(request *controlclient.RetentionRequest) *controlclient.Error {
-	switch {
-	case request.Set != nil:
-		return c.setRetention(*request.Set, request.IsConfirmed)
-	case request.ConfirmClock != nil:
-		return c.confirmClock(*request.ConfirmClock)
-	case request.AcknowledgeLosses != nil:
-		c.acknowledgeLosses(*request.AcknowledgeLosses)
-		return nil
-	default:
-		return controlclient.ErrInvalid.WithMessage("the retention operation is unknown to the control leader")
-	}
-}
-
 // needsConfirmation reports whether retention can delete any stored video sooner than the committed one. It does not
 // depend on the reports of record nodes, which are incomplete after a restart.
-func (c *controller) needsConfirmation(retention time.Duration) bool {
-	current := c.header.Settings.Retention
-	if c.header.Retention.IsFrozen {
+func (r *retentionPolicy) needsConfirmation(retention time.Duration) bool {
+	current := r.store.header.Settings.Retention
+	if r.store.header.Retention.IsFrozen {
 		return true
 	} else if retention == current || current != 0 && retention > current {
 		return false
 	}
-	for _, camera := range c.cameras {
+	for _, camera := range r.store.cameras {
 		if len(camera.Epochs) > 0 {
 			return true
 		}
@@ -50,21 +36,21 @@ func (c *controller) needsConfirmation(retention time.Duration) bool {
 }
 
 // describeRetention states what a confirmation of retention would delete.
-func (c *controller) describeRetention(retention time.Duration) string {
-	expiryTime := c.computeExpiry(retention, c.clock.Now(), c.header.Retention.ClockSteps)
+func (r *retentionPolicy) describeRetention(retention time.Duration) string {
+	expiryTime := r.computeExpiry(retention, r.clock.Now(), r.store.header.Retention.ClockSteps)
 	description := fmt.Sprintf("a retention of %s, instead of %s, expires about %s of stored video now",
-		formatRetention(retention), formatRetention(c.header.Settings.Retention),
-		humanize.Bytes(uint64(c.estimateExpiringBytes(expiryTime))))
-	if expiryTime > c.getDeletionTime() {
+		formatRetention(retention), formatRetention(r.store.header.Settings.Retention),
+		humanize.Bytes(uint64(r.space.estimateExpiringBytes(expiryTime))))
+	if expiryTime > r.space.getDeletionTime() {
 		description += ", which is all unheld video before " + expiryTime.Std().Format(time.RFC3339)
 	}
-	if shortageBytes := c.estimateShortage(retention); shortageBytes > 0 {
+	if shortageBytes := r.space.estimateShortage(retention); shortageBytes > 0 {
 		description += fmt.Sprintf(". The disks lack about %s for it, so the oldest video will be evicted earlier",
 			humanize.Bytes(uint64(shortageBytes)))
 	}
-	current := cluster.ComputeEventRetention(cluster.EventAlert, c.header.Settings.Retention)
+	current := cluster.ComputeEventRetention(cluster.EventAlert, r.store.header.Settings.Retention)
 	// A frozen state does not know for how long the lost one kept alerts.
-	if next := cluster.ComputeEventRetention(cluster.EventAlert, retention); next < current || c.header.Retention.IsFrozen {
+	if next := cluster.ComputeEventRetention(cluster.EventAlert, retention); next < current || r.store.header.Retention.IsFrozen {
 		description += fmt.Sprintf(". It also deletes the unheld alerts that are older than %s", cluster.Retention(next))
 	}
 	return description
@@ -77,91 +63,91 @@ func formatRetention(retention time.Duration) string {
 	return cluster.Retention(retention).String()
 }
 
-func (c *controller) setRetention(retention time.Duration, isConfirmed bool) *controlclient.Error {
+func (r *retentionPolicy) setRetention(retention time.Duration, isConfirmed bool) *controlclient.Error {
 	if retention < 0 || retention > time.Duration(cluster.MaxRetention) {
 		return controlclient.ErrInvalid.WithMessage("retention %s is invalid: use 0 to %s", retention, cluster.MaxRetention)
 	}
-	if !isConfirmed && c.needsConfirmation(retention) {
+	if !isConfirmed && r.needsConfirmation(retention) {
 		return controlclient.ErrConflict.WithMessage(
-			"%s. Nothing has changed: to go ahead, repeat the request with confirm (--confirm)", c.describeRetention(retention))
+			"%s. Nothing has changed: to go ahead, repeat the request with confirm (--confirm)", r.describeRetention(retention))
 	}
-	state, revision := &c.header.Retention, c.markChanged(headerKey)
+	state, revision := &r.store.header.Retention, r.store.markChanged(headerKey)
 	if state.IsFrozen {
 		state.IsFrozen, state.ConfirmedRevision = false, revision
 	}
-	c.logger.Info("the retention is set", "retention", formatRetention(retention), "previous",
-		formatRetention(c.header.Settings.Retention))
+	r.logger.Info("the retention is set", "retention", formatRetention(retention), "previous",
+		formatRetention(r.store.header.Settings.Retention))
 	// The byte budget has expired video that record nodes still keep, and would delete under any retention.
-	if settings := &c.header.Settings; settings.Retention == 0 && retention > 0 {
+	if settings := &r.store.header.Settings; settings.Retention == 0 && retention > 0 {
 		settings.LostExpiryTime, settings.BudgetExpiryTime = settings.GetLatestExpiryTime(), settings.ExpiryTime
-		settings.ExpiryTime = min(settings.ExpiryTime, c.computeExpiry(retention, c.clock.Now(), state.ClockSteps))
+		settings.ExpiryTime = min(settings.ExpiryTime, r.computeExpiry(retention, r.clock.Now(), state.ClockSteps))
 	}
-	if c.header.Settings.ExpiryTime < c.header.Settings.BudgetExpiryTime {
-		c.deletion.nextFullAudit = time.Time{} // It notes the revived video.
+	if r.store.header.Settings.ExpiryTime < r.store.header.Settings.BudgetExpiryTime {
+		r.auditSchedule.nextFullAudit = time.Time{} // It notes the revived video.
 	}
-	c.header.Settings.Retention, state.Requested, c.layout = retention, nil, nil
+	r.store.header.Settings.Retention, state.Requested = retention, nil
 	state.CommittedAt = 0 // What the confirmation has stated expires with the next maintenance.
-	c.header.Settings.RetentionRevision = revision
+	r.store.header.Settings.RetentionRevision = revision
 	return nil
 }
 
 // applyRetentionFlag treats a control node's restart with another --retention as a request. It must be part of a
 // transaction.
-func (c *controller) applyRetentionFlag(previous, next cluster.Node) {
+func (r *retentionPolicy) applyRetentionFlag(previous, next cluster.Node) {
 	retention := next.Settings.Retention
 	if next.Role != cluster.RoleControl || previous.Name == "" || previous.Settings.Retention == retention ||
-		next.Settings != c.getRegisteredSettings(next.Name) {
+		next.Settings != r.getRegisteredSettings(next.Name) {
 		return
 	}
-	isApplied := c.setRetention(retention, false) == nil
+	isApplied := r.setRetention(retention, false) == nil
 	if !isApplied {
-		c.header.Retention.Requested = &retention
-		c.logger.Warn("a changed --retention waits for a confirmation", "peer", next.Name, "retention",
+		r.store.header.Retention.Requested = &retention
+		r.logger.Warn("a changed --retention waits for a confirmation", "peer", next.Name, "retention",
 			formatRetention(retention))
 	}
-	c.header.Settings.FlagChange = cluster.RetentionFlagChange{
-		Time: c.clock.Now(), Node: next.Name, Retention: retention, IsApplied: isApplied,
+	r.store.header.Settings.FlagChange = cluster.RetentionFlagChange{
+		Time: r.clock.Now(), Node: next.Name, Retention: retention, IsApplied: isApplied,
 	}
 }
 
 // getRegisteredSettings returns the flags of a running node, as opposed to those that a backup has for it.
-func (c *controller) getRegisteredSettings(name string) cluster.Settings {
-	if registration := c.monitor.getHealth(name).registration; registration != nil {
+func (r *retentionPolicy) getRegisteredSettings(name string) cluster.Settings {
+	if registration := r.monitor.getHealth(name).registration; registration != nil {
 		return registration.Settings
 	}
 	return cluster.Settings{Retention: -1}
 }
 
-func (c *controller) confirmClock(trueTime clock.Time) *controlclient.Error {
-	proposed := c.clock.Now().Add(c.monitor.getPendingClockStep())
+func (r *retentionPolicy) confirmClock(trueTime clock.Time) *controlclient.Error {
+	proposed := r.clock.Now().Add(r.monitor.getPendingClockStep())
 	if difference := proposed.Sub(trueTime); difference.Abs() > clockConfirmationTolerance {
 		return controlclient.ErrConflict.WithMessage(
 			"time %s differs by %s from the cluster's %s, so nothing is confirmed: correct the time server, or the time "+
 				"in the request", trueTime.Std().Format(time.RFC3339), difference.Abs().Round(time.Second),
 			proposed.Std().Format(time.RFC3339))
 	}
-	c.logger.Info("the cluster clock is confirmed", "step", c.monitor.getPendingClockStep())
-	c.monitor.raiseClock(proposed)
-	c.markChanged(headerKey)
-	c.header.Retention.ClockSteps = nil
+	r.logger.Info("the cluster clock is confirmed", "step", r.monitor.getPendingClockStep())
+	r.monitor.raiseClock(proposed)
+	r.store.markChanged(headerKey)
+	r.store.header.Retention.ClockSteps = nil
 	return nil
 }
 
 // freezeExpiry stops the expiry of video and events until an admin confirms the retention. The lost state, which began
 // at lostSince, may have had clock steps, so all time since then counts as one.
-func (c *controller) freezeExpiry(lostSince clock.Time) {
-	if !c.header.Retention.IsFrozen {
-		c.logger.Warn("control state was restored or lost; nothing expires until the retention is confirmed")
-		c.addClockStep(clock.Interval{Start: lostSince, End: c.clock.Now()})
-		c.header.Retention.IsFrozen, c.header.Settings.ConfirmedTime = true, 0
+func (r *retentionPolicy) freezeExpiry(lostSince clock.Time) {
+	if !r.store.header.Retention.IsFrozen {
+		r.logger.Warn("control state was restored or lost; nothing expires until the retention is confirmed")
+		r.addClockStep(clock.Interval{Start: lostSince, End: r.clock.Now()})
+		r.store.header.Retention.IsFrozen, r.store.header.Settings.ConfirmedTime = true, 0
 	}
 }
 
-func (c *controller) addRetentionStatus(status *statusBuilder) {
-	state, settings, now := c.header.Retention, c.header.Settings, c.clock.Now()
+func (r *retentionPolicy) addRetentionStatus(status *statusBuilder) {
+	state, settings, now := r.store.header.Retention, r.store.header.Settings, r.clock.Now()
 	result := &status.Retention
 	result.Requested, result.IsFrozen = state.Requested, state.IsFrozen
-	result.PendingClockStep = c.monitor.getPendingClockStep()
+	result.PendingClockStep = r.monitor.getPendingClockStep()
 	oldestVideo := now
 	for index := range status.Nodes {
 		if report := status.Nodes[index].Report.Record; report != nil {
@@ -175,7 +161,7 @@ func (c *controller) addRetentionStatus(status *statusBuilder) {
 	if settings.Retention > 0 {
 		result.UnconfirmedTime = sumClockSteps(state.ClockSteps, max(oldestVideo, settings.ExpiryTime))
 		if result.UnconfirmedTime+result.PendingClockStep > 0 {
-			result.ClockStepBytes = c.estimateExpiringBytes(now.Add(result.PendingClockStep - settings.Retention))
+			result.ClockStepBytes = r.space.estimateExpiringBytes(now.Add(result.PendingClockStep - settings.Retention))
 		}
 	}
 	switch {
@@ -199,5 +185,4 @@ func (c *controller) addRetentionStatus(status *statusBuilder) {
 			"does not follow them: correct the time server or, if they are right, run `faircam clock confirm`",
 			result.PendingClockStep.Round(time.Second))
 	}
-	c.addLossStatus(status)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func (h *harness) holdLastMinute(cameraID, holdID, reason string) *controlclient.Error {
-	return h.putHold(&controlclient.HoldRequest{Camera: cameraID, Hold: cluster.Hold{
+	return h.holds.putHold(&controlclient.HoldRequest{Camera: cameraID, Hold: cluster.Hold{
 		ID: holdID, Reason: reason, Interval: clock.Interval{Start: h.clock.Now().Add(-time.Minute), End: h.clock.Now()},
 	}})
 }
@@ -30,8 +30,8 @@ func TestWatchSendsEachHoldOnce(t *testing.T) {
 			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), ""))
 			store.commit(t, h)
 			gateway.changedKeys[cameraPrefix+"0"] = struct{}{}
-			update := gateway.buildUpdate(&store.follower, h.getLayout().Topology, nil)
-			require.Equal(t, h.cameras["0"].Holds[index:], update.Cameras[0].Holds)
+			update := gateway.buildUpdate(&store.follower, h.store.getLayout().Topology, nil)
+			require.Equal(t, h.store.cameras["0"].Holds[index:], update.Cameras[0].Holds)
 			require.Equal(t, index, update.RetainedHoldCounts["0"])
 		}
 	})
@@ -45,7 +45,7 @@ func TestReasonsOfAllHoldsAreLimited(t *testing.T) {
 		require.Nil(t, h.holdLastMinute("1", "second", reason), "a repeated request adds nothing")
 		require.ErrorIs(t, h.holdLastMinute("0", "third", "x"), controlclient.ErrInvalid)
 		require.Nil(t, h.holdLastMinute("0", "without reason", ""))
-		require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "1", Hold: cluster.Hold{ID: "second"}}))
+		require.Nil(t, h.holds.releaseHold(&controlclient.HoldRequest{Camera: "1", Hold: cluster.Hold{ID: "second"}}))
 		require.Nil(t, h.holdLastMinute("0", "third", reason))
 	})
 }
@@ -56,7 +56,7 @@ func TestEachHoldIsWrittenOnce(t *testing.T) {
 		for index := range controlclient.MaxHoldsPerCamera {
 			time.Sleep(time.Millisecond)
 			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), strings.Repeat("x", 1000)))
-			entries, err := h.takeEntries()
+			entries, err := h.store.takeEntries()
 			require.NoError(t, err)
 			for _, entry := range entries {
 				require.NoError(t, stored.applyEntry(entry))
@@ -64,20 +64,20 @@ func TestEachHoldIsWrittenOnce(t *testing.T) {
 			}
 		}
 		require.Less(t, writtenBytes, controlclient.MaxHoldsPerCamera*3000)
-		holds := h.cameras["0"].Holds
+		holds := h.store.cameras["0"].Holds
 		require.ElementsMatch(t, holds, stored.cameras["0"].Holds)
 	})
 }
 
 func TestHoldsAndCamerasShareTheDiskSpace(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{}) // 5.3 camera-hours
 		for _, id := range []string{"a", "b", "c", "d"} {
 			h.putCamera(id, cluster.CameraSpec{BitrateMbps: 4})
 		}
 		holdNext := func(id string, duration time.Duration) *controlclient.Error {
-			return h.putHold(&controlclient.HoldRequest{Camera: "a", Hold: cluster.Hold{
+			return h.holds.putHold(&controlclient.HoldRequest{Camera: "a", Hold: cluster.Hold{
 				ID: id, Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(duration)},
 			}})
 		}
@@ -85,10 +85,10 @@ func TestHoldsAndCamerasShareTheDiskSpace(t *testing.T) {
 		require.Nil(t, holdNext("hour", time.Hour))
 		require.Nil(t, holdNext("the same hour", time.Hour))
 		put := controlclient.CameraPut{ID: "e", Spec: cluster.CameraSpec{BitrateMbps: 4}}
-		require.ErrorContains(t, h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err,
+		require.ErrorContains(t, h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err,
 			"disk_space")
 		for _, id := range []string{"hour", "the same hour"} {
-			require.Nil(t, h.releaseHold(&controlclient.HoldRequest{Camera: "a", Hold: cluster.Hold{ID: id}}))
+			require.Nil(t, h.holds.releaseHold(&controlclient.HoldRequest{Camera: "a", Hold: cluster.Hold{ID: id}}))
 		}
 		h.putCamera(put.ID, put.Spec)
 	})
@@ -97,15 +97,15 @@ func TestHoldsAndCamerasShareTheDiskSpace(t *testing.T) {
 func TestHoldIsPendingUntilEveryMemberHasStoredIt(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
 		require.Nil(t, h.holdLastMinute("0", "hold", ""))
-		revision := h.cameras["0"].Holds[0].Revision
+		revision := h.store.cameras["0"].Holds[0].Revision
 		h.running["record-0"].Report.Record = &cluster.RecordReport{StoredRevision: revision}
 		h.running["record-1"].Report.Record = &cluster.RecordReport{StoredRevision: revision}
 		h.running["record-2"].Report.Record = &cluster.RecordReport{StoredRevision: revision - 1}
 		h.advanceTime(time.Minute)
-		require.True(t, h.cameras["0"].Holds[0].IsPending)
+		require.True(t, h.store.cameras["0"].Holds[0].IsPending)
 
 		h.executeRequest(&controlclient.Request{Caller: "record-2", CallerRole: cluster.RoleRecord, StoredRevision: revision})
-		require.False(t, h.cameras["0"].Holds[0].IsPending)
+		require.False(t, h.store.cameras["0"].Holds[0].IsPending)
 	})
 }
 
@@ -118,12 +118,12 @@ func TestMissingDiskExpiresNothingInAClusterWithoutARetention(t *testing.T) {
 		shrunk.Capacity = cluster.Capacity{DiskBytes: 1e9, HasFailedDisk: true}
 		h.running["record-0"].Registration, h.running["record-0"].Report.Record = &shrunk, &cluster.RecordReport{}
 		h.advanceTime(2 * maxExpiryInterval)
-		require.Zero(t, h.header.Settings.ExpiryTime)
+		require.Zero(t, h.store.header.Settings.ExpiryTime)
 
 		h.running["record-0"].Registration = new(shrunk)
 		h.running["record-0"].Registration.Capacity.HasFailedDisk = false // The admin has removed its --disk.
 		h.advanceTime(maxExpiryInterval)
-		require.NotZero(t, h.header.Settings.ExpiryTime)
+		require.NotZero(t, h.store.header.Settings.ExpiryTime)
 	})
 }
 
@@ -142,8 +142,8 @@ func TestMissingDiskOfOneOfThreeMachinesExpiresNothing(t *testing.T) {
 			h.advanceTime(2 * maxExpiryInterval)
 			setDisks("record-0", cluster.Capacity{DiskBytes: 1e9, HasFailedDisk: true}, 0)
 			h.advanceTime(2 * maxExpiryInterval)
-			require.True(t, h.nodes["record-0"].Capacity.HasFailedDisk)
-			require.Zero(t, h.header.Settings.ExpiryTime)
+			require.True(t, h.store.nodes["record-0"].Capacity.HasFailedDisk)
+			require.Zero(t, h.store.header.Settings.ExpiryTime)
 		})
 	}
 }
@@ -159,17 +159,17 @@ func TestThirdCopiesInANewRackExpireNothing(t *testing.T) {
 		added := h.startNode("added", cluster.RoleRecord)
 		added.Registration.Domain, added.Registration.Capacity.DiskBytes = "rack-b", 10e9
 		h.advanceTime(2 * maxExpiryInterval)
-		require.Zero(t, h.header.Settings.ExpiryTime)
+		require.Zero(t, h.store.header.Settings.ExpiryTime)
 
 		added.Report.Record = &report // Repair has copied all video to the new rack.
 		h.advanceTime(2 * maxExpiryInterval)
-		require.Zero(t, h.header.Settings.ExpiryTime)
+		require.Zero(t, h.store.header.Settings.ExpiryTime)
 
 		// New video has one copy in each rack, and two copies of all video now exceed the first rack's limit.
 		withNewVideo := &cluster.RecordReport{Usage: []cluster.UsageBucket{report.Usage[0], {End: h.clock.Now(), Bytes: 2e9}}}
 		added.Report.Record, h.running["record-0"].Report.Record = withNewVideo, withNewVideo
 		h.advanceTime(2 * maxExpiryInterval)
-		require.Equal(t, report.Usage[0].End, h.header.Settings.ExpiryTime)
+		require.Equal(t, report.Usage[0].End, h.store.header.Settings.ExpiryTime)
 	})
 }
 
@@ -184,7 +184,7 @@ func TestEqualRacksWithoutARetentionKeepAMachineInReserve(t *testing.T) {
 			usage := []cluster.UsageBucket{{End: h.clock.Now(), Bytes: bytesPerMachine}}
 			h.setRecordCapacity(cluster.Capacity{DiskBytes: 10e9}, cluster.RecordReport{Usage: usage})
 			h.advanceTime(2 * maxExpiryInterval)
-			require.Equal(t, isExpired, h.header.Settings.ExpiryTime != 0)
+			require.Equal(t, isExpired, h.store.header.Settings.ExpiryTime != 0)
 		})
 	}
 }
@@ -198,37 +198,37 @@ func TestSmallThirdMachineExpiresNothingInAClusterWithoutARetention(t *testing.T
 		added.Registration = new(*added.Registration)
 		added.Registration.Capacity.DiskBytes = 2e9
 		h.advanceTime(2 * maxExpiryInterval)
-		require.EqualValues(t, 2e9, h.nodes["record-2"].Capacity.DiskBytes)
-		require.Zero(t, h.header.Settings.ExpiryTime)
+		require.EqualValues(t, 2e9, h.store.nodes["record-2"].Capacity.DiskBytes)
+		require.Zero(t, h.store.header.Settings.ExpiryTime)
 	})
 }
 
 func TestUpgradeImportsTheRetentionAndWhatHasExpired(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		released := h.clone()
+		released := h.store.clone()
 		released.header.Settings, released.header.Retention = cluster.Settings{Retention: time.Hour}, retentionState{}
 		h.electLeader(released)
-		require.Equal(t, time.Hour, h.header.Settings.Retention, "the leader's own flag is zero")
-		require.Equal(t, h.clock.Now().Add(-time.Hour), h.header.Settings.ExpiryTime)
+		require.Equal(t, time.Hour, h.store.header.Settings.Retention, "the leader's own flag is zero")
+		require.Equal(t, h.clock.Now().Add(-time.Hour), h.store.header.Settings.ExpiryTime)
 	})
 }
 
 func TestRolledBackStateDoesNotExpireVideoUnderItsOldRetention(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Minute, true))
+		require.Nil(t, h.retention.setRetention(time.Minute, true))
 		h.advanceTime(time.Second)
-		image := h.clone()
-		require.Nil(t, h.setRetention(time.Hour, false))
+		image := h.store.clone()
+		require.Nil(t, h.retention.setRetention(time.Hour, false))
 		h.advanceTime(5 * time.Minute)
-		record := &controlclient.Record{Revision: h.header.Revision, Settings: h.header.Settings}
+		record := &controlclient.Record{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
 
 		h.electLeader(image)
 		h.advanceTime(10 * time.Second)
-		require.Greater(t, h.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
-		require.True(t, h.mergeRecord("record-0", record))
+		require.Greater(t, h.store.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
+		require.True(t, h.merger.mergeRecord("record-0", record))
 		h.advanceTime(time.Minute)
-		require.Equal(t, record.Settings.ExpiryTime, h.header.Settings.ExpiryTime)
-		require.ErrorIs(t, h.setRetention(time.Minute, false), controlclient.ErrConflict)
+		require.Equal(t, record.Settings.ExpiryTime, h.store.header.Settings.ExpiryTime)
+		require.ErrorIs(t, h.retention.setRetention(time.Minute, false), controlclient.ErrConflict)
 	})
 }
 
@@ -236,19 +236,19 @@ func TestRecordNodeCannotForgeOrReplayAnAccessCopy(t *testing.T) {
 	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
 		putUser := func(key, value string) controlclient.Document {
 			user := &controlclient.Document{Kind: "user", Key: "mei", Value: []byte(value), Revision: controlclient.AnyRevision}
-			h.setAccessKey([]byte(key))
+			h.access.setAccessKey([]byte(key))
 			require.Nil(t, h.executeRequest(&controlclient.Request{CallerRole: cluster.RoleGateway, PutDocument: user}).Err)
 			h.advanceTime(time.Second)
-			return h.documents[getAccessCopyID(getDocumentID(user))]
+			return h.store.documents[getAccessCopyID(getDocumentID(user))]
 		}
 		forged, older := putUser("guessed key", "forged"), putUser("key", "admin")
 		renamed := putUser("key", "viewer")
 		require.NotContains(t, string(renamed.Value), "viewer")
 		renamed.Key = "user\x00other"
 
-		h.mergeAccessCopies([]controlclient.Document{forged, older, renamed})
-		require.Equal(t, "viewer", string(h.documents["user\x00mei"].Value))
-		require.NotContains(t, h.documents, renamed.Key)
+		h.merger.mergeAccessCopies([]controlclient.Document{forged, older, renamed})
+		require.Equal(t, "viewer", string(h.store.documents["user\x00mei"].Value))
+		require.NotContains(t, h.store.documents, renamed.Key)
 	})
 }
 
@@ -280,13 +280,13 @@ func TestSmallSecondRackExpiresNothingInAClusterWithoutARetention(t *testing.T) 
 			added := h.startNode("added", cluster.RoleRecord)
 			added.Registration.Domain, added.Registration.Capacity.DiskBytes = "rack-b", 2e9
 			h.advanceTime(2 * maxExpiryInterval)
-			require.Equal(t, "rack-a", h.nodes["record-0"].Domain)
-			require.Equal(t, "rack-b", h.nodes["added"].Domain)
-			require.Zero(t, h.header.Settings.ExpiryTime)
+			require.Equal(t, "rack-a", h.store.nodes["record-0"].Domain)
+			require.Equal(t, "rack-b", h.store.nodes["added"].Domain)
+			require.Zero(t, h.store.header.Settings.ExpiryTime)
 
 			added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 2e9}}}
 			h.advanceTime(2 * maxExpiryInterval)
-			require.NotZero(t, h.header.Settings.ExpiryTime, "new video exceeds the limit")
+			require.NotZero(t, h.store.header.Settings.ExpiryTime, "new video exceeds the limit")
 		})
 	}
 }
@@ -311,7 +311,7 @@ func TestSmallRacksKeepSpaceForTheirCopyWithoutARetention(t *testing.T) {
 				}
 			}
 			h.advanceTime(2 * maxExpiryInterval)
-			require.Equal(t, older, h.header.Settings.ExpiryTime, "racks %s", racks)
+			require.Equal(t, older, h.store.header.Settings.ExpiryTime, "racks %s", racks)
 		})
 	}
 }
@@ -328,11 +328,11 @@ func TestThirdCopiesThatFillASmallRackExpireNothing(t *testing.T) {
 		added := h.startNode("added", cluster.RoleRecord)
 		added.Registration.Domain, added.Registration.Capacity.DiskBytes = "rack-b", 2e9
 		h.advanceTime(2 * maxExpiryInterval)
-		require.Zero(t, h.header.Settings.ExpiryTime)
+		require.Zero(t, h.store.header.Settings.ExpiryTime)
 
 		added.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{newer}}
 		h.advanceTime(2 * maxExpiryInterval)
-		knownbug.ExpectFailure(t, "small-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.header.Settings.ExpiryTime) })
+		knownbug.ExpectFailure(t, "small-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.store.header.Settings.ExpiryTime) })
 	})
 }
 
@@ -346,7 +346,7 @@ func TestRetiredRackExpiresNothingThatFitsTheOther(t *testing.T) {
 				heartbeat.Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{{End: h.clock.Now(), Bytes: 3e9}}}
 			}
 			h.advanceTime(2 * maxExpiryInterval)
-			require.Zero(t, h.header.Settings.ExpiryTime)
+			require.Zero(t, h.store.header.Settings.ExpiryTime)
 			for index := range leavingCount {
 				h.changeNodeState(fmt.Sprint("record-", 2+index), cluster.NodeDecommissioning)
 			}
@@ -354,10 +354,10 @@ func TestRetiredRackExpiresNothingThatFitsTheOther(t *testing.T) {
 			h.running["record-3"].Report.Record = &cluster.RecordReport{Usage: []cluster.UsageBucket{repaired}}
 			h.advanceTime(2 * maxExpiryInterval)
 			if leavingCount == 2 {
-				require.Zero(t, h.header.Settings.ExpiryTime)
+				require.Zero(t, h.store.header.Settings.ExpiryTime)
 				return
 			}
-			knownbug.ExpectFailure(t, "small-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.header.Settings.ExpiryTime) })
+			knownbug.ExpectFailure(t, "small-rack-expires-video", func(t knownbug.T) { require.Zero(t, h.store.header.Settings.ExpiryTime) })
 		})
 	}
 }

@@ -169,7 +169,7 @@ func (s *simulation) electLeader() {
 	metrics := newMetrics(&server{env: &node.Env{Metrics: prometheus.NewRegistry()}})
 	s.leader = newController(s.etcd.clone(), Config{NodesetSize: 4, Retention: cluster.Retention(s.flagRetention)},
 		monitor, metrics, func() map[string]bool { return nil })
-	s.leader.deletion.fetchInventories = func(member cluster.Node,
+	s.leader.auditor.fetchInventories = func(member cluster.Node,
 		queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
 		if n := s.findNode(member.Name); n.isConnected() {
 			return n.follower.ListInventories(queries), nil
@@ -182,7 +182,7 @@ func (s *simulation) electLeader() {
 }
 
 func (s *simulation) commit() {
-	entries, err := s.leader.takeEntries()
+	entries, err := s.leader.store.takeEntries()
 	require.NoError(s.t, err)
 	for _, entry := range entries {
 		require.NoError(s.t, s.etcd.applyEntry(entry))
@@ -200,7 +200,7 @@ func (s *simulation) execute(request controlclient.Request) controlclient.Respon
 
 // exchangeHeartbeats replaces the failure detector by the truth.
 func (s *simulation) exchangeHeartbeats() {
-	monitor := s.leader.monitor
+	monitor := s.leader.members.monitor
 	monitor.clock.SetWallSkew(s.wallSkew)
 	for _, n := range s.nodes {
 		if n.isConnected() {
@@ -215,7 +215,7 @@ func (s *simulation) exchangeHeartbeats() {
 		Registration: &cluster.Node{Name: simulatedWriter, Machine: simulatedWriter, Role: cluster.RoleCapture, FormatVersion: cluster.FormatVersion},
 	})
 	monitor.steerClock(time.Now())
-	s.leader.reconcileNodes()
+	s.leader.members.reconcileNodes()
 	s.commit()
 }
 
@@ -238,8 +238,8 @@ func (s *simulation) runControl() {
 		synctest.Wait()
 		s.commit()
 	}
-	s.leader.completeDecommissions()
-	s.leader.markOutdatedNodesets()
+	s.leader.members.completeDecommissions()
+	s.leader.nodesets.markOutdatedNodesets()
 	s.commit()
 }
 

@@ -52,7 +52,7 @@ func appendSegment(header segment.Header, write func(segment.Segment, func(error
 // recoverWriters uploads the capture node's view after a restore, as its client does.
 func (s *simulation) recoverWriters() {
 	for _, w := range s.writers {
-		s.leader.recoverCamera(w.camera)
+		s.leader.merger.recoverCamera(w.camera)
 	}
 	s.commit()
 }
@@ -70,8 +70,8 @@ func (s *simulation) renewEpoch(w *simulatedWriterState) {
 			require.Nil(s.t, s.execute(request).Err)
 		}
 	}
-	s.leader.cameras[w.camera.ID] = new(*s.leader.cameras[w.camera.ID])
-	s.leader.cameras[w.camera.ID].Owner = simulatedWriter
+	s.leader.store.cameras[w.camera.ID] = new(*s.leader.store.cameras[w.camera.ID])
+	s.leader.store.cameras[w.camera.ID].Owner = simulatedWriter
 	request.CommitSeal, request.OpenEpoch = nil, &controlclient.OpenEpochRequest{
 		Camera: w.camera.ID, RequestID: s.random.Uint64(), Format: cluster.FormatEncrypted,
 	}
@@ -142,7 +142,7 @@ func (n *simulatedNode) lacksRecord() bool { return n.store.GetStoredRevision() 
 
 // repairSegments runs one round of each node with the product's planner. A node that is down counts as lost at once.
 func (s *simulation) repairSegments() {
-	targets, budget := s.leader.listRepairTargets(), repairedPerStep
+	targets, budget := s.leader.space.listRepairTargets(), repairedPerStep
 	for _, n := range s.nodes {
 		if !n.isConnected() {
 			continue

@@ -27,7 +27,7 @@ func TestChangeOfSiteSealsOnlyAnEpochOfAFormerSource(t *testing.T) {
 				h.putCamera("0", spec)
 				h.advanceTime(time.Second)
 			}
-			camera := h.cameras["0"]
+			camera := h.store.cameras["0"]
 			require.Len(t, camera.Epochs, test.expectedEpochCount, name)
 			require.NotEqual(t, clock.MaxTime,
 				camera.FindFormerSourceEnd(getSiteChangeTime(camera), func(string) bool { return true }), name)

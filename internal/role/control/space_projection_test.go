@@ -16,8 +16,8 @@ import (
 // runWithReservedSpace has six record nodes of 10 GB, of whose limit of 47.5 GB twelve cameras reserve 45.1 GB.
 func runWithReservedSpace(t *testing.T, test func(*testing.T, *harness)) {
 	runHarness(t, 1, 6, 12, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
-		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.load.Total.MainBytesPerSecond)
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
+		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.store.load.Total.MainBytesPerSecond)
 		test(t, h)
 	})
 }
@@ -57,7 +57,7 @@ func TestRepairLeavesTheSpaceThatRecordingWillNeed(t *testing.T) {
 			}
 			h.advanceTime(10 * time.Second)
 			var spareBytes int64
-			for _, target := range h.listRepairTargets() {
+			for _, target := range h.space.listRepairTargets() {
 				spareBytes += target.AvailableBytes - target.ReservedBytes
 			}
 			require.InDelta(t, expectedSpareBytes, spareBytes, 0.5e9)
@@ -72,10 +72,10 @@ func TestEveryNodesetHasAWriteQuorumWithSpace(t *testing.T) {
 		expectedCommitCount := h.commitCount
 		h.advanceTime(time.Minute)
 		require.Equal(t, expectedCommitCount, h.commitCount, "the nodesets have converged")
-		for _, camera := range h.cameras {
+		for _, camera := range h.store.cameras {
 			epoch, _ := camera.GetLatestEpoch()
 			require.True(t, epoch.HasWriteQuorum(slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(name string) bool {
-				return h.nodes[name].Capacity.IsFull
+				return h.store.nodes[name].Capacity.IsFull
 			})), "%v", epoch.Nodeset)
 		}
 	})
@@ -86,7 +86,7 @@ func TestCopiesOfADecommissioningNodeDoNotCountAgainstTheByteBudget(t *testing.T
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
 		h.reportRecentVideo(6e9, time.Second)
 		h.advanceTime(time.Minute)
-		require.Zero(t, h.header.Settings.ExpiryTime, "the three staying nodes have 18 of 19 GB")
+		require.Zero(t, h.store.header.Settings.ExpiryTime, "the three staying nodes have 18 of 19 GB")
 	})
 }
 
@@ -98,14 +98,14 @@ func (h *harness) assignThreeRacks() {
 
 func TestDiskSpaceSufficesWhileARackStaysDown(t *testing.T) {
 	runHarness(t, 1, 6, 0, func(t *testing.T, h *harness) {
-		require.Nil(t, h.setRetention(time.Hour, true))
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
 		h.assignThreeRacks()
 		for index := range 20 {
-			h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
+			h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{
 				{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 4}},
 			}})
 		}
-		require.Len(t, h.cameras, 10, "each reserves 3.8 GB of the 38 GB of two racks")
+		require.Len(t, h.store.cameras, 10, "each reserves 3.8 GB of the 38 GB of two racks")
 		delete(h.running, "record-0")
 		delete(h.running, "record-1")
 		h.advanceTime(10 * time.Second)
@@ -117,7 +117,7 @@ func TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.assignThreeRacks()
 		require.Contains(t, h.listWarningCodes(), "overcommitted")
-		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+		require.Nil(t, h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
 			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(54 * time.Minute)},
 		}}))
 	})
@@ -126,15 +126,15 @@ func TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold(t *testing.T) {
 func TestCameraIsAdmittedAgainOnlyIfItsFutureHoldsFit(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(0, 0)
-		require.Nil(t, h.removeCamera("0"))
+		require.Nil(t, h.admission.removeCamera("0"))
 		hold := &controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
 			ID: "day", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(24 * time.Hour)},
 		}}
-		require.Nil(t, h.putHold(hold))
+		require.Nil(t, h.holds.putHold(hold))
 		put := controlclient.CameraPut{ID: "0", Spec: cluster.CameraSpec{BitrateMbps: 4}}
-		require.ErrorContains(t, h.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err,
+		require.ErrorContains(t, h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err,
 			"disk_space")
-		require.Nil(t, h.releaseHold(hold))
+		require.Nil(t, h.holds.releaseHold(hold))
 		h.putCamera(put.ID, put.Spec)
 	})
 }
@@ -152,12 +152,12 @@ func TestRecordNodesEvictExcessOnlyIfTheDisksWillFill(t *testing.T) {
 func TestHoldsAtTheirAllowanceLeaveSpaceToRepairOneMachine(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(7.2e9, time.Hour)
-		require.Nil(t, h.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
+		require.Nil(t, h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
 			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(54 * time.Minute)},
 		}}))
 		delete(h.running, "record-0")
 		h.advanceTime(10 * time.Second)
-		for _, target := range h.listRepairTargets() {
+		for _, target := range h.space.listRepairTargets() {
 			require.Greater(t, target.AvailableBytes-target.ReservedBytes, target.CapacityBytes/100)
 		}
 	})
@@ -166,11 +166,11 @@ func TestHoldsAtTheirAllowanceLeaveSpaceToRepairOneMachine(t *testing.T) {
 func TestAdmissionCountsDisksThatJoinedAfterTheLastProjection(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(1e9, 10*time.Minute)
-		nodes := h.nodes
-		h.nodes, h.layout = nil, nil
-		h.updateDiskSpace()
-		h.nodes, h.layout = nodes, nil
-		limit := findDiskSpaceLimit(h.getLayout().limits)
-		require.LessOrEqual(t, limit.GetUsage(h.load.Total), limit.Amount)
+		nodes := h.store.nodes
+		h.store.nodes, h.store.layout = nil, nil
+		h.space.updateDiskSpace()
+		h.store.nodes, h.store.layout = nodes, nil
+		limit := findDiskSpaceLimit(h.space.getLimits())
+		require.LessOrEqual(t, limit.GetUsage(h.store.load.Total), limit.Amount)
 	})
 }

@@ -14,7 +14,7 @@ func TestRepairIsPendingUntilEveryNodeHasComparedSinceARestart(t *testing.T) {
 		sumPendingBytes := func(name string, repair cluster.RepairReport) (pendingBytes int64) {
 			h.running[name].Report.Record = &cluster.RecordReport{Repair: repair}
 			h.advanceTime(time.Second)
-			for _, node := range h.buildStatus().Nodes {
+			for _, node := range h.reporter.buildStatus().Nodes {
 				if node.Report.Record != nil {
 					pendingBytes += node.Report.Record.Repair.PendingBytes
 				}

@@ -20,21 +20,21 @@ func TestRepeatedlyStalledLeaderSuspectsOnlyTheDeadNode(t *testing.T) {
 		running := h.running
 		delete(running, "capture-0")
 		for range 3 { // The leader runs for 1.5 s between the first stall and the end.
-			require.Equal(t, 10, h.load.GetOwnedCount("capture-0"))
+			require.Equal(t, 10, h.store.load.GetOwnedCount("capture-0"))
 			time.Sleep(time.Second)
 			h.running = nil
 			h.advanceTime(3 * tickInterval)
 			h.running = running
 			h.advanceTime(3 * tickInterval)
 		}
-		require.Equal(t, 15, h.load.GetOwnedCount("capture-1"))
-		require.Equal(t, 15, h.load.GetOwnedCount("capture-2"))
+		require.Equal(t, 15, h.store.load.GetOwnedCount("capture-1"))
+		require.Equal(t, 15, h.store.load.GetOwnedCount("capture-2"))
 	})
 }
 
 func TestLastNodeToReturnFromASharedSilenceKeepsItsCameras(t *testing.T) {
 	runHarness(t, 3, 2, 30, func(t *testing.T, h *harness) {
-		running, expected := h.running, h.clone().cameras
+		running, expected := h.running, h.store.clone().cameras
 		h.running = nil
 		h.advanceTime(1200 * time.Millisecond)
 		h.running = maps.Clone(running)
@@ -42,7 +42,7 @@ func TestLastNodeToReturnFromASharedSilenceKeepsItsCameras(t *testing.T) {
 		h.advanceTime(electionGracePeriod)
 		h.running = running
 		h.advanceTime(time.Second)
-		for id, camera := range h.cameras {
+		for id, camera := range h.store.cameras {
 			require.Equal(t, expected[id].Epochs, camera.Epochs)
 		}
 	})

@@ -18,22 +18,22 @@ const (
 // has a stalled commit, long before those nodes declare their disks hung. A node cannot decide that alone, because a
 // stall of all disks leaves nowhere better to write. The allowance lasts for memberDownTimeout, since a slow disk that
 // writers avoid has no commit to report.
-func (c *controller) checkStalledDomain() {
-	if c.hasStalledDomain() {
-		wasAllowed := c.isOneDomainAllowed()
-		c.oneDomainUntil = time.Now().Add(memberDownTimeout)
+func (p *nodesetPolicy) checkStalledDomain() {
+	if p.hasStalledDomain() {
+		wasAllowed := p.isOneDomainAllowed()
+		p.oneDomainUntil = time.Now().Add(memberDownTimeout)
 		if !wasAllowed {
-			c.logger.Warn("the disks of one of two failure domains are stalled; both copies may go to the other")
-			c.markOutdatedNodesets()
+			p.logger.Warn("the disks of one of two failure domains are stalled; both copies may go to the other")
+			p.markOutdatedNodesets()
 		}
 	}
 }
 
-func (c *controller) isOneDomainAllowed() bool { return time.Now().Before(c.oneDomainUntil) }
+func (p *nodesetPolicy) isOneDomainAllowed() bool { return time.Now().Before(p.oneDomainUntil) }
 
-func (c *controller) hasStalledDomain() bool {
+func (p *nodesetPolicy) hasStalledDomain() bool {
 	nodesByDomain := map[string][]cluster.Node{}
-	for _, node := range c.getLayout().ListWritableNodes() {
+	for _, node := range p.store.getLayout().ListWritableNodes() {
 		domain := node.GetFailureDomain()
 		if nodesByDomain[domain] = append(nodesByDomain[domain], node); len(nodesByDomain) > placement.CopyCount {
 			return false
@@ -43,7 +43,7 @@ func (c *controller) hasStalledDomain() bool {
 	for _, nodes := range nodesByDomain {
 		shortest, longest, machines := stalledCommitTime, time.Duration(0), map[string]bool{}
 		for _, node := range nodes {
-			report := c.monitor.getHealth(node.Name).report.Record
+			report := p.monitor.getHealth(node.Name).report.Record
 			if report == nil {
 				return false
 			}

@@ -32,9 +32,9 @@ func TestHungDiskOfTheOnlyMachineOfADomainIsBypassedWithinTheLagLimit(t *testing
 	runWithTwoRacks(t, func(t *testing.T, h *harness) {
 		h.reportCommitTimes(0, 0, 3*time.Second)
 		h.requireQuorums(false)
-		expectedEpoch := h.cameras["0"].LastEpoch
+		expectedEpoch := h.store.cameras["0"].LastEpoch
 		h.advanceTime(2 * memberDownTimeout)
-		require.Equal(t, expectedEpoch, h.cameras["0"].LastEpoch)
+		require.Equal(t, expectedEpoch, h.store.cameras["0"].LastEpoch)
 		h.reportCommitTimes(0, 0, 0)
 		h.advanceTime(memberDownTimeout + scanInterval)
 		h.requireQuorums(true)

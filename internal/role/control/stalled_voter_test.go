@@ -17,7 +17,7 @@ func TestStatusNamesAStalledVoter(t *testing.T) {
 		h.advanceTime(time.Second)
 		for _, names := range [][]string{{"control-1"}, nil} {
 			h.monitor.stalledVoters.Store(names)
-			require.Equal(t, names != nil, slices.ContainsFunc(h.buildStatus().Warnings, func(warning controlclient.Warning) bool {
+			require.Equal(t, names != nil, slices.ContainsFunc(h.reporter.buildStatus().Warnings, func(warning controlclient.Warning) bool {
 				return warning.Code == "control_stalled" && warning.Node == "control-1"
 			}))
 		}
@@ -31,10 +31,10 @@ func TestStalledVoterIsNotAliveAndCountsTowardNoQuorum(t *testing.T) {
 		}
 		h.advanceTime(time.Second)
 		h.monitor.stalledVoters.Store([]string{"control-1"})
-		for _, entry := range h.buildStatus().Nodes {
+		for _, entry := range h.reporter.buildStatus().Nodes {
 			require.Equal(t, entry.Node.Name != "control-1", entry.Alive, entry.Node.Name)
 		}
-		require.ErrorIs(t, h.setNodeState(&controlclient.NodeStateRequest{Node: "control-2", State: cluster.NodeDecommissioning}),
+		require.ErrorIs(t, h.members.setNodeState(&controlclient.NodeStateRequest{Node: "control-2", State: cluster.NodeDecommissioning}),
 			controlclient.ErrConflict)
 		h.changeNodeState("control-1", cluster.NodeDecommissioning)
 	})

@@ -25,9 +25,9 @@ func TestAdmissionReservesEncodingAndDecodingForStandbys(t *testing.T) {
 				spec := cluster.CameraSpec{BitrateMbps: 4, SubURL: "sub", Detector: cluster.DetectorMotion, Priority: priority}
 				for index := range 30 {
 					puts := []controlclient.CameraPut{{ID: fmt.Sprint(index), Spec: spec}}
-					h.putCameras(&controlclient.PutCamerasRequest{Puts: puts})
+					h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: puts})
 				}
-				require.Len(t, h.cameras, expectedCount)
+				require.Len(t, h.store.cameras, expectedCount)
 			})
 		}
 	}

@@ -14,7 +14,7 @@ func TestStatusNamesAStandbyWithoutVideo(t *testing.T) {
 	runHarness(t, 2, 2, 0, func(t *testing.T, h *harness) {
 		h.putCamera("platform", cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical})
 		h.advanceTime(2 * stablePeriod)
-		camera, _ := h.copyCamera("platform")
+		camera, _ := h.store.copyCamera("platform")
 		require.NotEmpty(t, camera.Standby)
 		hasWarning := func(ownerDelay, standbyDelay time.Duration) bool {
 			for name, delay := range map[string]time.Duration{camera.Owner: ownerDelay, camera.Standby: standbyDelay} {

@@ -43,7 +43,7 @@ type header struct {
 	Skipped []revisionRange `cbor:"Skipped"`
 	// Merged is the newest backup or gateway's view of a lost history that the state includes.
 	Merged mergedCopy `cbor:"Merged,omitzero"`
-	// IsRecoveryUnmerged is true from a quorum recovery until enough record nodes have merged; see lostEpochGuard.
+	// IsRecoveryUnmerged is true from a quorum recovery until enough record nodes have merged; see recoveryGuard.
 	IsRecoveryUnmerged bool `cbor:"IsRecoveryUnmerged,omitempty"`
 	// RecoveredRevision is, while IsRecoveryUnmerged, the last revision of the log from which the quorum was recovered.
 	RecoveredRevision int64          `cbor:"RecoveredRevision,omitempty"`

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 // clockSkewWarningThreshold is the wall clock offset above which the status warns.
@@ -16,24 +18,41 @@ const clockSkewWarningThreshold = time.Second
 
 type statusBuilder struct{ controlclient.Status }
 
+// statusReporter builds the cluster's status. It changes nothing.
+type statusReporter struct {
+	store       *stateStore
+	monitor     *monitor
+	clock       *clock.Clock
+	listMembers func() map[string]bool
+	planner     *planner.State
+	recovery    *recoveryGuard
+	retention   *retentionPolicy
+	space       *spaceEstimator
+	auditor     *lossAuditor
+	owners      *ownerAssigner
+	members     *nodeService
+	eventGroup  *eventGroupService
+	version     *versionService
+}
+
 func (s *statusBuilder) addWarning(code, node, format string, arguments ...any) {
 	s.Warnings = append(s.Warnings, controlclient.Warning{
 		Code: code, Node: node, Message: fmt.Sprintf(format, arguments...),
 	})
 }
 
-func (c *controller) buildStatus() *controlclient.Status {
+func (r *statusReporter) buildStatus() *controlclient.Status {
 	status := &statusBuilder{controlclient.Status{
-		Leader: c.monitor.leaderName, Time: c.clock.Now(), Settings: c.header.Settings,
-		SamplingShare: c.monitor.getSamplingShare(),
-		CameraCount:   int(c.load.Total.CameraCount), UnassignedCount: int(c.load.Total.CameraCount),
-		Nodes: make([]controlclient.NodeStatus, 0, len(c.nodes)),
+		Leader: r.monitor.leaderName, Time: r.clock.Now(), Settings: r.store.header.Settings,
+		SamplingShare: r.monitor.getSamplingShare(),
+		CameraCount:   int(r.store.load.Total.CameraCount), UnassignedCount: int(r.store.load.Total.CameraCount),
+		Nodes: make([]controlclient.NodeStatus, 0, len(r.store.nodes)),
 	}}
 	slowReportCounts := map[string]int{}
-	for _, node := range c.listNodes() {
-		health := c.monitor.getHealth(node.Name)
-		c.addNodeStatus(status, node, &health)
-		c.addNodeWarnings(status, node, &health)
+	for _, node := range r.store.listNodes() {
+		health := r.monitor.getHealth(node.Name)
+		r.addNodeStatus(status, node, &health)
+		r.addNodeWarnings(status, node, &health)
 		addDuplicateWarning(status, node.Name, &health)
 		if report := health.report.Capture; report != nil && health.isAlive() {
 			for _, name := range report.SlowRecordNodes {
@@ -42,7 +61,7 @@ func (c *controller) buildStatus() *controlclient.Status {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(slowReportCounts)) {
-		if c.nodes[name].IsAvailable() {
+		if r.store.nodes[name].IsAvailable() {
 			status.addWarning("slow_record_node", name,
 				"%d capture nodes avoid %s because its writes are slow: check its disks and network", slowReportCounts[name], name)
 		}
@@ -51,28 +70,29 @@ func (c *controller) buildStatus() *controlclient.Status {
 		status.addWarning("cameras_unassigned", "",
 			"%d cameras have no running owner and are not recorded: start or add capture nodes", status.UnassignedCount)
 	}
-	c.addEventGroupStatus(status)
-	c.addOutdatedNodeWarnings(status)
-	c.addResources(status)
-	c.addRestoreWarning(status)
-	c.addRetentionStatus(status)
-	c.addRedundancyWarnings(status)
-	c.addDomainWarnings(status)
+	r.eventGroup.addEventGroupStatus(status)
+	r.version.addOutdatedNodeWarnings(status)
+	r.addResources(status)
+	r.recovery.addRestoreWarning(status)
+	r.retention.addRetentionStatus(status)
+	r.auditor.addLossStatus(status)
+	r.addRedundancyWarnings(status)
+	r.addDomainWarnings(status)
 	markStaleRepairReports(&status.Status)
 	return &status.Status
 }
 
-func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, health *nodeHealth) {
+func (r *statusReporter) addNodeStatus(status *statusBuilder, node cluster.Node, health *nodeHealth) {
 	entry := controlclient.NodeStatus{
-		Node: node, Alive: c.isNodeWorking(node), Report: health.report,
-		CameraCount: c.load.GetCameraCount(node.Name), EpochCount: c.load.GetEpochCount(node.Name),
+		Node: node, Alive: r.members.isNodeWorking(node), Report: health.report,
+		CameraCount: r.store.load.GetCameraCount(node.Name), EpochCount: r.store.load.GetEpochCount(node.Name),
 	}
-	entry.CameraCount += c.countStrandedLanes(node)
+	entry.CameraCount += r.members.countStrandedLanes(node)
 	if node.State != cluster.NodeActive {
-		entry.CameraCount += c.planner.CountUntestedMoves(node.Name)
+		entry.CameraCount += r.planner.CountUntestedMoves(node.Name)
 	}
 	// A small cluster keeps a draining node in its nodesets, so that it survives another node's failure.
-	if node.Role == cluster.RoleRecord && node.State == cluster.NodeDraining && c.load.IsOnlySpare(node.Name) {
+	if node.Role == cluster.RoleRecord && node.State == cluster.NodeDraining && r.store.load.IsOnlySpare(node.Name) {
 		entry.CameraCount = 0
 	}
 	if health.registration != nil {
@@ -80,15 +100,15 @@ func (c *controller) addNodeStatus(status *statusBuilder, node cluster.Node, hea
 		entry.WallClockOffset, entry.ClockErrorBound = health.wallClockOffset, health.clockErrorBound
 	}
 	if node.State == cluster.NodeDecommissioning {
-		entry.Decommission = new(c.getDecommissionProgress(node))
+		entry.Decommission = new(r.members.getDecommissionProgress(node))
 	}
 	if entry.Alive {
-		status.UnassignedCount -= c.load.GetOwnedCount(node.Name)
+		status.UnassignedCount -= r.store.load.GetOwnedCount(node.Name)
 	}
 	status.Nodes = append(status.Nodes, entry)
 }
 
-func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealth) {
+func (r *statusReporter) addNodeWarnings(status *statusBuilder, node cluster.Node, health *nodeHealth) {
 	name := node.Name
 	if node.State == cluster.NodeRemoved {
 		if health.isAlive() {
@@ -109,12 +129,12 @@ func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, h
 			"the wall clock of %s differs from the cluster clock by %s: check NTP on machine %s", name,
 			health.wallClockOffset.Round(time.Second), node.Machine)
 	}
-	if c.isStalledVoter(name) {
+	if r.monitor.isStalledVoter(name) {
 		status.addWarning("control_stalled", name, "%s runs but does not apply the control log, so the quorum may not "+
 			"survive another failure: check its disk and its --peer-listen port", name)
 	}
 	if node.Role == cluster.RoleCapture {
-		c.addCaptureWarnings(status, name, &health.report)
+		r.owners.addCaptureWarnings(status, name, &health.report)
 	}
 	if report := health.report.Record; report != nil {
 		if failure := report.Repair.Failure; failure != "" {
@@ -126,24 +146,24 @@ func (c *controller) addNodeWarnings(status *statusBuilder, node cluster.Node, h
 	}
 }
 
-func (c *controller) addResources(status *statusBuilder) {
-	for _, limit := range c.getLayout().limits {
-		reserved := limit.GetUsage(c.load.Total)
+func (r *statusReporter) addResources(status *statusBuilder) {
+	for _, limit := range r.space.getLimits() {
+		reserved := limit.GetUsage(r.store.load.Total)
 		status.Resources = append(status.Resources, controlclient.ResourceStatus{
 			Name: limit.Name, Unit: limit.Unit, Reserved: reserved, Limit: limit.Amount, Unlimited: limit.Unlimited,
 			HasSlack: limit.HasSlack,
 		})
 		if !limit.Unlimited && reserved > limit.Amount {
-			status.addWarning("overcommitted", "", "%s", describeShortage(limit, c.load.Total))
+			status.addWarning("overcommitted", "", "%s", describeShortage(limit, r.store.load.Total))
 		}
 	}
 }
 
-func (c *controller) addRedundancyWarnings(status *statusBuilder) {
-	voters := c.listMembers()
+func (r *statusReporter) addRedundancyWarnings(status *statusBuilder) {
+	voters := r.listMembers()
 	countMachines := func(role cluster.Role) int {
 		machines := map[string]bool{}
-		for _, node := range c.getLayout().ListNodes(role) {
+		for _, node := range r.store.getLayout().ListNodes(role) {
 			if node.IsAvailable() && (role != cluster.RoleControl || voters[node.Name]) {
 				machines[node.Machine] = true
 			}

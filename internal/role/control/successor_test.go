@@ -11,7 +11,7 @@ func TestStoppingNodeKeepsItsSuccessorUntilThatIsDead(t *testing.T) {
 	runHarness(t, 2, 3, 4, func(t *testing.T, h *harness) {
 		stopping := h.running["capture-0"]
 		stopping.Report.Stopping = true
-		h.electLeader(h.clone())
+		h.electLeader(h.store.clone())
 		delete(h.running, "capture-1")
 		for range 1300 * time.Millisecond / tickInterval {
 			require.True(t, h.monitor.recordHeartbeat(stopping).HasSuccessor)

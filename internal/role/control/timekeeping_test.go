@@ -116,14 +116,15 @@ func TestSlowClockThatWasChosenWithoutAgreementYieldsToTheLaterMachines(t *testi
 		slow.Time, slow.WallClockOffset = clock.FromStd(time.Now()), -time.Hour
 		m.recordHeartbeat(slow)
 		runChecks(m, clockChoiceTimeout+tickInterval)
-		h.controller = newController(h.state, h.config, m, h.metrics, h.listMembers)
+		h.monitor, h.clock = m, m.clock
+		h.controller = newController(h.store.state, h.recovery.config, m, h.metrics, h.version.listMembers)
 		m.publishClock()
 		require.WithinDuration(t, time.Now().Add(-time.Hour), h.clock.Now().Std(), time.Second)
 
 		h.advanceTime(10 * time.Second)
 		require.WithinDuration(t, time.Now(), h.clock.Now().Std(), wallClockTolerance)
 		require.Zero(t, m.getPendingClockStep())
-		require.GreaterOrEqual(t, sumClockSteps(h.header.Retention.ClockSteps, getCreationTime(h.header.Retention.ClockSteps)),
+		require.GreaterOrEqual(t, sumClockSteps(h.store.header.Retention.ClockSteps, getCreationTime(h.store.header.Retention.ClockSteps)),
 			2*time.Hour, "the step ages no video")
 
 		for _, heartbeat := range h.running {

@@ -16,21 +16,21 @@ func TestCaptureViewReturnsALostDecommission(t *testing.T) {
 			h.startNode("remaining", role)
 			h.startNode("leaving", role)
 			h.advanceTime(time.Second)
-			image := h.clone()
+			image := h.store.clone()
 			delete(h.running, "leaving")
 			h.advanceTime(time.Minute)
 			h.changeNodeState("leaving", cluster.NodeDecommissioning)
 			h.advanceTime(time.Minute)
-			require.Equal(t, cluster.NodeRemoved, h.nodes["leaving"].State)
+			require.Equal(t, cluster.NodeRemoved, h.store.nodes["leaving"].State)
 			view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
-				buildUpdate(&h.state, h.getLayout().Topology, nil)
+				buildUpdate(&h.store.state, h.store.getLayout().Topology, nil)
 
 			h.electSoleLeader(image, Config{})
 			h.advanceTime(time.Second)
-			require.Nil(t, h.recoverObjects(&controlclient.RecoverRequest{
-				LostAfter: h.header.Skipped[len(h.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
+			require.Nil(t, h.merger.recoverObjects(&controlclient.RecoverRequest{
+				LostAfter: h.store.header.Skipped[len(h.store.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
 			}, false))
-			require.Equal(t, cluster.NodeRemoved, h.nodes["leaving"].State, role)
+			require.Equal(t, cluster.NodeRemoved, h.store.nodes["leaving"].State, role)
 		})
 	}
 }
@@ -42,18 +42,18 @@ func TestCaptureViewReturnsTheLostDecommissionOfAnyRole(t *testing.T) {
 				runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
 					h.startNode("leaving", role)
 					h.advanceTime(time.Second)
-					image, node := h.clone(), h.nodes["leaving"]
-					node.State, node.StateRevision = expected, h.markChanged(headerKey)
-					h.storeNode(node)
+					image, node := h.store.clone(), h.store.nodes["leaving"]
+					node.State, node.StateRevision = expected, h.store.markChanged(headerKey)
+					h.store.storeNode(node)
 					view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
-						buildUpdate(&h.state, h.getLayout().Topology, nil)
+						buildUpdate(&h.store.state, h.store.getLayout().Topology, nil)
 
 					h.electSoleLeader(image, Config{})
 					h.advanceTime(time.Second)
-					require.Nil(t, h.recoverObjects(&controlclient.RecoverRequest{
-						LostAfter: h.header.Skipped[len(h.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
+					require.Nil(t, h.merger.recoverObjects(&controlclient.RecoverRequest{
+						LostAfter: h.store.header.Skipped[len(h.store.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
 					}, false))
-					require.Equal(t, expected, h.nodes["leaving"].State)
+					require.Equal(t, expected, h.store.nodes["leaving"].State)
 				})
 			})
 		}
@@ -72,17 +72,17 @@ func TestCaptureViewReturnsTheLostDrainOrUndrainOfAnotherCaptureNode(t *testing.
 				h.advanceTime(time.Minute)
 				h.changeNodeState("capture-1", states[0])
 				h.advanceTime(time.Second)
-				image := h.clone()
+				image := h.store.clone()
 				h.changeNodeState("capture-1", states[1])
 				view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
-					buildUpdate(&h.state, h.getLayout().Topology, nil)
+					buildUpdate(&h.store.state, h.store.getLayout().Topology, nil)
 
 				h.electSoleLeader(image, Config{})
 				h.advanceTime(time.Second)
-				require.Nil(t, h.recoverObjects(&controlclient.RecoverRequest{
-					LostAfter: h.header.Skipped[len(h.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
+				require.Nil(t, h.merger.recoverObjects(&controlclient.RecoverRequest{
+					LostAfter: h.store.header.Skipped[len(h.store.header.Skipped)-1].After, Revision: view.Revision, Nodes: view.Nodes,
 				}, false))
-				require.Equal(t, states[1], h.nodes["capture-1"].State)
+				require.Equal(t, states[1], h.store.nodes["capture-1"].State)
 			})
 		})
 	}

@@ -193,7 +193,7 @@ func (s *cameraService) prepareCameraPut(call *request, input api.CameraInput, p
 			Message: fmt.Sprintf("use one of the sites of %s, which are %q", call.principal.Name, call.principal.Sites),
 		}})
 	}
-	if err := s.control.CheckSpecFormat(&stored.Spec, &spec); err != nil {
+	if err := s.control.CheckSpecFormat(&spec); err != nil {
 		return controlclient.CameraPut{}, err
 	}
 	if err := s.checkSiteTimeZone(call, &spec); err != nil {

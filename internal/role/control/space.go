@@ -1,0 +1,107 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/control/placement"
+)
+
+// limitsKey is what the limits of admission depend on.
+type limitsKey struct {
+	layout    *layout
+	retention time.Duration
+}
+
+// spaceEstimator computes the limits of admission, and projects the use of the record nodes' disks.
+type spaceEstimator struct {
+	store   *stateStore
+	monitor *monitor
+	clock   *clock.Clock
+
+	diskSpace diskSpaceState
+	// receivedRates has the latest samples of the capture nodes' total bytes per second, oldest first.
+	receivedRates []int64
+	limits        placement.Limits // for limitsKey
+	limitsKey     limitsKey
+}
+
+// listRecordReports returns the latest report of each record node that is up and not removed.
+func (e *spaceEstimator) listRecordReports() map[string]*cluster.RecordReport {
+	reports := map[string]*cluster.RecordReport{}
+	for _, node := range e.store.getLayout().ListNodes(cluster.RoleRecord) {
+		report := e.monitor.getHealth(node.Name).report.Record
+		if report != nil && node.DownSince == 0 && node.State != cluster.NodeRemoved {
+			reports[node.Name] = report
+		}
+	}
+	return reports
+}
+
+// listStayingUsage returns the unexpired video of the record nodes that are up, oldest first. It omits decommissioning
+// nodes, whose video counts where it is copied to.
+func (e *spaceEstimator) listStayingUsage() []cluster.UsageBucket {
+	return e.listUsage(e.listStayingReports(), e.store.header.Settings.ExpiryTime)
+}
+
+func (e *spaceEstimator) listStayingReports() map[string]*cluster.RecordReport {
+	reports := e.listRecordReports()
+	maps.DeleteFunc(reports, func(name string, _ *cluster.RecordReport) bool { return e.store.nodes[name].IsLeaving() })
+	return reports
+}
+
+// listUsage returns the video of reports after start, oldest first.
+func (e *spaceEstimator) listUsage(reports map[string]*cluster.RecordReport,
+	start clock.Time) (buckets []cluster.UsageBucket) {
+	for _, report := range reports {
+		buckets = append(buckets, report.Usage...)
+	}
+	slices.SortFunc(buckets, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
+	return slices.DeleteFunc(buckets, func(bucket cluster.UsageBucket) bool { return bucket.End <= start })
+}
+
+// getDeletionTime returns the time up to which record nodes delete unheld video without needing its space.
+func (e *spaceEstimator) getDeletionTime() clock.Time {
+	if e.store.header.Settings.Retention == 0 {
+		return 0
+	}
+	return e.store.header.Settings.ExpiryTime
+}
+
+// estimateExpiringBytes returns the stored video, counting both copies, that expiryTime would newly delete.
+func (e *spaceEstimator) estimateExpiringBytes(expiryTime clock.Time) (total int64) {
+	for _, bucket := range e.listUsage(e.listRecordReports(), e.getDeletionTime()) {
+		if bucket.End <= expiryTime {
+			total += bucket.Bytes
+		}
+	}
+	return total
+}
+
+func findDiskSpaceLimit(limits placement.Limits) *placement.Limit {
+	return &limits[slices.IndexFunc(limits, func(limit placement.Limit) bool { return limit.Name == diskSpaceResource })]
+}
+
+// reserveHeldSpace adds the holds to the usage of disk space. The projection counts too, scaled so that it reaches the
+// limit when all disks would fill: third copies may use the machine that is in reserve.
+func (e *spaceEstimator) reserveHeldSpace(limits placement.Limits) placement.Limits {
+	limit := findDiskSpaceLimit(limits)
+	getCameraUsage := limit.GetUsage
+	limit.GetUsage = func(demand placement.Demand) float64 {
+		projectedBytes := limit.Amount * e.computePeakShare(demand)
+		return max(getCameraUsage(demand), projectedBytes) + e.store.holdIndex.heldBytes
+	}
+	return limits
+}
+
+// getLimits returns the limits of admission, with the holds and the stored video in the usage of disk space.
+func (e *spaceEstimator) getLimits() placement.Limits {
+	if key := (limitsKey{e.store.getLayout(), e.store.header.Settings.Retention}); key != e.limitsKey {
+		e.limits, e.limitsKey = e.reserveHeldSpace(key.layout.ComputeLimits(key.retention)), key
+	}
+	return e.limits
+}
