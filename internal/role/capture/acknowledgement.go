@@ -18,41 +18,35 @@ const (
 	maxRecoveredSegments = 256
 )
 
-func (p *pipeline) handleAcknowledgement(header segment.Header, machines []string) {
-	now := p.env.Clock.Now()
-	if header.Start != p.acknowledgedUntil.load() {
-		p.contiguousSince.store(header.Start)
-	}
-	p.timeError.Store(int64(header.GetTimeError()))
-	p.acknowledgedUntil.store(header.End)
-	p.lastAcknowledgement.store(now)
-	p.recordingLag.Store(int64(now.Sub(header.Start)))
-	p.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
-	p.publishSegment(header, machines, now)
-	if isPartial := p.backlog.acknowledgePart(header); isPartial {
-		p.importer.start(p.backlog)
+func (o *ownership) handleAcknowledgement(header segment.Header, machines []string) {
+	now := o.env.Clock.Now()
+	o.local.recordAcknowledgement(header, now)
+	o.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
+	o.publishSegment(header, machines, now)
+	if isPartial := o.backlog.acknowledgePart(header); isPartial {
+		o.importer.start(o.backlog)
 	}
 }
 
 // publishRecoveredSegments announces the segments that a predecessor may have stored without learning of
 // it. The seal is their acknowledgement. A listing can omit a slow holder, so it is repeated.
-func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Time) {
-	now := p.env.Clock.Now()
-	interval := clock.Interval{Start: max(p.writerWatermark.load(), logEnd.Add(-maxRecoveredDuration)), End: logEnd}
-	if interval.Start >= logEnd || !p.publisher.HasSubscriber(cluster.EventSegment) {
+func (o *ownership) publishRecoveredSegments(ctx context.Context, logEnd clock.Time) {
+	now := o.env.Clock.Now()
+	interval := clock.Interval{Start: max(o.follower.getState().watermark, logEnd.Add(-maxRecoveredDuration)), End: logEnd}
+	if interval.Start >= logEnd || !o.publisher.HasSubscriber(cluster.EventSegment) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, tailReadTimeout)
 	defer cancel()
 	repeatAttempts(ctx, func() {
-		list, _ := p.reader.ListSegments(ctx, p.id, interval, maxRecoveredSegments) // An error leaves no segments.
+		list, _ := o.reader.ListSegments(ctx, o.assignment.id, interval, maxRecoveredSegments) // An error leaves no segments.
 		for _, recovered := range list.Segments {
 			if last := list.Segments[len(list.Segments)-1]; recovered.Epoch == last.Epoch &&
 				recovered.Sequence > last.Watermark {
-				if !p.isReplicated(recovered) {
+				if !o.isReplicated(recovered) {
 					return
 				}
-				p.publishSegment(recovered.Header, recovered.Machines, now)
+				o.publishSegment(recovered.Header, recovered.Machines, now)
 			}
 			interval.Start = recovered.End
 			if interval.Start >= logEnd {
@@ -64,11 +58,11 @@ func (p *pipeline) publishRecoveredSegments(ctx context.Context, logEnd clock.Ti
 
 // isReplicated reports whether the listed holders are a write quorum, or two machines while only one failure domain
 // of the epoch is up.
-func (p *pipeline) isReplicated(info videolog.SegmentInfo) bool {
-	camera, _ := p.control.GetCamera(p.id)
+func (o *ownership) isReplicated(info videolog.SegmentInfo) bool {
+	camera, _ := o.control.GetCamera(o.assignment.id)
 	epoch, _ := camera.GetEpoch(info.Epoch)
 	running := slices.DeleteFunc(slices.Clone(epoch.Nodeset), func(member string) bool {
-		node, _ := p.control.GetNode(member)
+		node, _ := o.control.GetNode(member)
 		return node.DownSince != 0
 	})
 	return len(info.Machines) >= protocol.CopyCount &&

@@ -15,9 +15,9 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-var errNotHeld = errors.New("the segment was settled or passed to the writer meanwhile")
+var errNotInBacklog = errors.New("the segment was settled or passed to the writer meanwhile")
 
-// backlog holds one camera's segments on one node, in order of arrival, for as long as the log may lack them. It
+// backlog keeps one camera's segments on one node, in order of arrival, for as long as the log may lack them. It
 // outlives a pipeline. A segment's body and spool file are released only when it is settled:
 //
 //   - the node's writer or an import has had all of it acknowledged, or
@@ -44,7 +44,7 @@ type backlog struct {
 	describeRecovered func() (isComplete bool)
 
 	mutex       sync.Mutex
-	segments    []*heldSegment
+	segments    []*backlogSegment
 	lastSerial  uint64
 	isImporting bool
 }
@@ -57,38 +57,38 @@ func newBacklog(camera string, spool *spool, budget *memoryBudget) *backlog {
 }
 
 // push appends a pending segment. It can be written only after markEncoded.
-func (b *backlog) push(held *heldSegment) {
+func (b *backlog) push(entry *backlogSegment) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.lastSerial++
-	held.serial, b.segments = b.lastSerial, append(b.segments, held)
-	b.chargeMemory(held, 1)
-	if b.shouldSpool(held) {
-		b.scheduleSpooling(held)
+	entry.serial, b.segments = b.lastSerial, append(b.segments, entry)
+	b.chargeMemory(entry, 1)
+	if b.shouldSpool(entry) {
+		b.scheduleSpooling(entry)
 	}
 }
 
-// markEncoded makes held writable, and schedules it for the spool if it has to wait.
-func (b *backlog) markEncoded(held *heldSegment) {
+// markEncoded makes entry writable, and schedules it for the spool if it has to wait.
+func (b *backlog) markEncoded(entry *backlogSegment) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	held.isEncoded = true
-	if b.shouldSpool(held) {
-		b.scheduleSpooling(held)
+	entry.isEncoded = true
+	if b.shouldSpool(entry) {
+		b.scheduleSpooling(entry)
 	}
 	concurrency.SendSignal(b.writable)
 }
 
-// findSerial returns the index of the first segment whose serial is at least serial. The mutex must be held.
+// findSerial returns the index of the first segment whose serial is at least serial. The mutex must be locked.
 func (b *backlog) findSerial(serial uint64) (index int, found bool) {
-	return slices.BinarySearchFunc(b.segments, serial, func(held *heldSegment, serial uint64) int {
-		return cmp.Compare(held.serial, serial)
+	return slices.BinarySearchFunc(b.segments, serial, func(entry *backlogSegment, serial uint64) int {
+		return cmp.Compare(entry.serial, serial)
 	})
 }
 
 // findSegment returns the first segment after afterSerial for which accept is true, or nil. accept runs with the
-// mutex held.
-func (b *backlog) findSegment(afterSerial uint64, accept func(*heldSegment) bool) *heldSegment {
+// mutex locked.
+func (b *backlog) findSegment(afterSerial uint64, accept func(*backlogSegment) bool) *backlogSegment {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	start, _ := b.findSerial(afterSerial + 1)
@@ -99,14 +99,14 @@ func (b *backlog) findSegment(afterSerial uint64, accept func(*heldSegment) bool
 }
 
 // hasState returns a predicate for findSegment.
-func hasState(states ...heldState) func(*heldSegment) bool {
-	return func(held *heldSegment) bool { return slices.Contains(states, held.state) }
+func hasState(states ...segmentState) func(*backlogSegment) bool {
+	return func(entry *backlogSegment) bool { return slices.Contains(states, entry.state) }
 }
 
 // countSegments returns the number of segments in state.
-func (b *backlog) countSegments(state heldState) (count int) {
-	b.findSegment(0, func(held *heldSegment) bool {
-		if held.state == state {
+func (b *backlog) countSegments(state segmentState) (count int) {
+	b.findSegment(0, func(entry *backlogSegment) bool {
+		if entry.state == state {
 			count++
 		}
 		return false
@@ -114,28 +114,28 @@ func (b *backlog) countSegments(state heldState) (count int) {
 	return count
 }
 
-// updateStates sets the state of each segment to the result of choose, which runs with the mutex held.
-func (b *backlog) updateStates(choose func(*heldSegment) heldState) {
+// updateStates sets the state of each segment to the result of choose, which runs with the mutex locked.
+func (b *backlog) updateStates(choose func(*backlogSegment) segmentState) {
 	b.mutex.Lock()
 	var obsoleteFiles []spoolFile
-	for _, held := range b.segments {
-		state := choose(held)
-		if state == held.state {
+	for _, entry := range b.segments {
+		state := choose(entry)
+		if state == entry.state {
 			continue
 		}
-		b.chargeMemory(held, -1)
-		held.state = state
+		b.chargeMemory(entry, -1)
+		entry.state = state
 		if state == stateOffered {
 			concurrency.SendSignal(b.offered)
 		}
 		if state == stateSettled {
-			if held.file.exists() {
-				obsoleteFiles = append(obsoleteFiles, held.file)
+			if entry.file.exists() {
+				obsoleteFiles = append(obsoleteFiles, entry.file)
 			}
-			held.body.Release()
-			held.body, held.file = nil, spoolFile{}
+			entry.body.Release()
+			entry.body, entry.file = nil, spoolFile{}
 		}
-		b.chargeMemory(held, 1)
+		b.chargeMemory(entry, 1)
 	}
 	b.pruneSettled()
 	b.mutex.Unlock()
@@ -145,71 +145,71 @@ func (b *backlog) updateStates(choose func(*heldSegment) heldState) {
 }
 
 // pruneSettled removes the settled segments that no join needs. Of consecutive ones, it keeps those from the last
-// keyframe on, and the first if it follows a segment that is not settled. The mutex must be held.
+// keyframe on, and the first if it follows a segment that is not settled. The mutex must be locked.
 func (b *backlog) pruneSettled() {
 	isNeeded := true
-	for index, held := range slices.Backward(b.segments) {
-		if held.state != stateSettled {
+	for index, entry := range slices.Backward(b.segments) {
+		if entry.state != stateSettled {
 			isNeeded = true
 			continue
 		}
 		if !isNeeded && (index == 0 || b.segments[index-1].state == stateSettled) {
 			b.segments[index] = nil
 		}
-		isNeeded = isNeeded && held.FirstKeyframe == 0
+		isNeeded = isNeeded && entry.FirstKeyframe == 0
 	}
-	b.segments = slices.DeleteFunc(b.segments, func(held *heldSegment) bool { return held == nil })
+	b.segments = slices.DeleteFunc(b.segments, func(entry *backlogSegment) bool { return entry == nil })
 }
 
-// setState gives state to the segments for which accept is true. accept runs with the mutex held.
-func (b *backlog) setState(state heldState, accept func(*heldSegment) bool) {
-	b.updateStates(func(held *heldSegment) heldState {
-		if accept(held) {
+// setState gives state to the segments for which accept is true. accept runs with the mutex locked.
+func (b *backlog) setState(state segmentState, accept func(*backlogSegment) bool) {
+	b.updateStates(func(entry *backlogSegment) segmentState {
+		if accept(entry) {
 			return state
 		}
-		return held.state
+		return entry.state
 	})
 }
 
 // trimRing takes an interval that the log certainly covers without a gap. It settles the pending segments that
 // certainly lie within it, and offers those that may start before it.
 func (b *backlog) trimRing(recorded clock.Interval) {
-	b.updateStates(func(held *heldSegment) heldState {
+	b.updateStates(func(entry *backlogSegment) segmentState {
 		switch {
-		case held.state != statePending:
-		case held.getFrame(0).Earliest < recorded.Start:
+		case entry.state != statePending:
+		case entry.getFrame(0).Earliest < recorded.Start:
 			return stateOffered
-		case held.End <= recorded.End:
+		case entry.End <= recorded.End:
 			return stateSettled
 		}
-		return held.state
+		return entry.state
 	})
 }
 
 // discardSegment gives up a segment whose body is unreadable. Its neighbors are then not contiguous.
-func (b *backlog) discardSegment(unreadable *heldSegment, err error) {
+func (b *backlog) discardSegment(unreadable *backlogSegment, err error) {
 	b.spool.reportError(err)
-	isUnreadable := func(held *heldSegment) bool { return held == unreadable }
+	isUnreadable := func(entry *backlogSegment) bool { return entry == unreadable }
 	b.setState(stateSettled, isUnreadable)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.segments = slices.DeleteFunc(b.segments, isUnreadable)
 }
 
-// retainBody returns a reference to the plaintext of held, or nil if it is not in memory.
-func (b *backlog) retainBody(held *heldSegment) *bufferpool.Buffer {
+// retainBody returns a reference to the plaintext of entry, or nil if it is not in memory.
+func (b *backlog) retainBody(entry *backlogSegment) *bufferpool.Buffer {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if held.body == nil {
+	if entry.body == nil {
 		return nil
 	}
-	return held.body.Retain()
+	return entry.body.Retain()
 }
 
-// loadBody returns a reference to the plaintext of held.
-func (b *backlog) loadBody(held *heldSegment) (*bufferpool.Buffer, error) {
+// loadBody returns a reference to the plaintext of entry.
+func (b *backlog) loadBody(entry *backlogSegment) (*bufferpool.Buffer, error) {
 	b.mutex.Lock()
-	body, file := held.body, held.file
+	body, file := entry.body, entry.file
 	if body != nil {
 		body.Retain()
 	}
@@ -218,48 +218,48 @@ func (b *backlog) loadBody(held *heldSegment) (*bufferpool.Buffer, error) {
 		return body, nil
 	}
 	if !file.exists() {
-		return nil, errNotHeld
+		return nil, errNotInBacklog
 	}
 	loaded, err := b.spool.readSegment(file)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if err != nil && !held.file.exists() {
-		err = errNotHeld
+	if err != nil && !entry.file.exists() {
+		err = errNotInBacklog
 	}
 	return loaded.Body, err
 }
 
-// recordWrite notes an attempt to store a part of held. The node's writer passes the buffer that it appends, and an
-// import passes nil. If that buffer is held's own body, the writer keeps the only copy in memory.
-func (b *backlog) recordWrite(held *heldSegment, part storedPart, appended *bufferpool.Buffer) {
+// recordWrite notes an attempt to store a part of entry. The node's writer passes the buffer that it appends, and an
+// import passes nil. If that buffer is entry's own body, the writer keeps the only copy in memory.
+func (b *backlog) recordWrite(entry *backlogSegment, part storedPart, appended *bufferpool.Buffer) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	held.writes = append(held.writes[max(len(held.writes)+1-maxRecordedWrites, 0):], part)
-	if appended == nil || held.state == stateSettled {
+	entry.writes = append(entry.writes[max(len(entry.writes)+1-maxRecordedWrites, 0):], part)
+	if appended == nil || entry.state == stateSettled {
 		return
 	}
-	b.chargeMemory(held, -1)
-	held.state, held.appendedAt = stateWriting, time.Now()
-	if appended == held.body {
-		held.body.Release()
-		held.body = nil
+	b.chargeMemory(entry, -1)
+	entry.state, entry.appendedAt = stateWriting, time.Now()
+	if appended == entry.body {
+		entry.body.Release()
+		entry.body = nil
 	}
-	b.chargeMemory(held, 1)
+	b.chargeMemory(entry, 1)
 }
 
-// acknowledgePart takes the header of an acknowledged segment. The held segment is settled if all of it is stored.
+// acknowledgePart takes the header of an acknowledged segment. Its entry is settled if all of it is stored.
 // Otherwise the rest may belong in another gap.
 func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
-	b.updateStates(func(held *heldSegment) heldState {
-		part := held.findWrite(header)
+	b.updateStates(func(entry *backlogSegment) segmentState {
+		part := entry.findWrite(header)
 		if part == nil {
-			return held.state
+			return entry.state
 		}
 		part.isAcknowledged = true
-		if held.state == stateWriting {
-			b.budget.recordAcknowledgement(header.Size, time.Since(held.appendedAt))
+		if entry.state == stateWriting {
+			b.budget.recordAcknowledgement(header.Size, time.Since(entry.appendedAt))
 		}
-		if part.to-part.from == len(held.frames) || held.state == stateSettled {
+		if part.to-part.from == len(entry.frames) || entry.state == stateSettled {
 			return stateSettled
 		}
 		isPartial = true
@@ -271,9 +271,9 @@ func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
 
 // listNextKeyframes returns CameraStatus.NextKeyframes.
 func (b *backlog) listNextKeyframes(acknowledgedUntil clock.Time) (keyframes []cluster.NextKeyframe) {
-	b.findSegment(0, func(held *heldSegment) bool {
-		for _, part := range held.writes {
-			if next := held.next; next.KeyframeHash != 0 && part.to == len(held.frames) && part.End >= acknowledgedUntil {
+	b.findSegment(0, func(entry *backlogSegment) bool {
+		for _, part := range entry.writes {
+			if next := entry.next; next.KeyframeHash != 0 && part.to == len(entry.frames) && part.End >= acknowledgedUntil {
 				keyframes = append(keyframes, cluster.NextKeyframe{
 					SegmentEnd: part.End, SegmentChecksum: part.checksum,
 					Hash: next.KeyframeHash, Earliest: next.Earliest, Latest: next.Latest,
@@ -285,10 +285,10 @@ func (b *backlog) listNextKeyframes(acknowledgedUntil clock.Time) (keyframes []c
 	return keyframes
 }
 
-func (h *heldSegment) findWrite(header segment.Header) *storedPart {
-	for index, part := range slices.Backward(h.writes) {
+func (e *backlogSegment) findWrite(header segment.Header) *storedPart {
+	for index, part := range slices.Backward(e.writes) {
 		if part.Interval == header.Interval() && part.checksum == header.CRC32C {
-			return &h.writes[index]
+			return &e.writes[index]
 		}
 	}
 	return nil
@@ -299,16 +299,16 @@ func (b *backlog) returnUnacknowledged(unacknowledged []segment.Segment) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, returned := range unacknowledged {
-		for _, held := range b.segments {
-			if held.state != stateWriting || held.findWrite(returned.Header) == nil {
+		for _, entry := range b.segments {
+			if entry.state != stateWriting || entry.findWrite(returned.Header) == nil {
 				continue
 			}
-			b.chargeMemory(held, -1)
-			if held.body == nil && !held.file.exists() {
-				held.body, returned.Body = returned.Body, nil
+			b.chargeMemory(entry, -1)
+			if entry.body == nil && !entry.file.exists() {
+				entry.body, returned.Body = returned.Body, nil
 			}
-			held.state = stateOffered
-			b.chargeMemory(held, 1)
+			entry.state = stateOffered
+			b.chargeMemory(entry, 1)
 		}
 		returned.Body.Release()
 	}

@@ -36,9 +36,9 @@ func TestSpoolFileOutlivesItsUnacknowledgedWrite(t *testing.T) {
 		c.setLatencies(latencies{sync: 4 * time.Second})
 		owner.setPartitioned(false)
 		time.Sleep(10 * time.Second)
-		held := owner.getPipeline(testCameraID).backlog
-		writing := held.findSegment(0, func(held *heldSegment) bool {
-			return held.state == stateWriting && held.file.exists()
+		b := owner.getPipeline(testCameraID).backlog
+		writing := b.findSegment(0, func(entry *backlogSegment) bool {
+			return entry.state == stateWriting && entry.file.exists()
 		})
 		require.NotNil(t, writing, "the writer has taken a spooled segment")
 		_, err := owner.spool.readSegment(writing.file)
@@ -57,10 +57,10 @@ func TestRecoveredSpoolContinuesTheLogInsideAGOP(t *testing.T) {
 		owner.setPartitioned(true)
 		owner.budget.writingBytes.Add(baseMemoryBudget) // Each camera then has only one segment in the writer's window.
 		time.Sleep(1500 * time.Millisecond)
-		held := owner.getPipeline(testCameraID).backlog
-		(*owner.getPipeline(testCameraID).cancelWriter.Load())()
+		b := owner.getPipeline(testCameraID).backlog
+		owner.getPipeline(testCameraID).ownership.stopWriter()
 		time.Sleep(20 * time.Second)
-		held.moveAllToSpool()
+		b.moveAllToSpool()
 		disk := owner.crash()
 		c.startCapture("capture-1")
 		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
@@ -84,7 +84,7 @@ func TestImportWaitsInTheSpoolUntilTheCameraRecordsAgain(t *testing.T) {
 		owner.setPartitioned(true)
 		time.Sleep(10 * time.Second)
 		owner.stopSession()
-		(*running.cancelWriter.Load())()
+		running.ownership.stopWriter()
 		synctest.Wait()
 		offeredCount := running.backlog.countSegments(stateOffered)
 		require.Positive(t, offeredCount)
@@ -105,8 +105,8 @@ func TestTornSpoolFileCostsOnlyItsOwnVideo(t *testing.T) {
 		c, owner := startRecording(t)
 		owner.setPartitioned(true)
 		time.Sleep(20 * time.Second)
-		torn := owner.getPipeline(testCameraID).backlog.findSegment(0, func(held *heldSegment) bool {
-			return held.file.exists() && held.state == statePending && held.body == nil // The file is the only copy.
+		torn := owner.getPipeline(testCameraID).backlog.findSegment(0, func(entry *backlogSegment) bool {
+			return entry.file.exists() && entry.state == statePending && entry.body == nil // The file is the only copy.
 		})
 		require.NoError(t, vfs.ReplaceFile(owner.spool.fileSystem, torn.file.path, []byte("torn")))
 		owner.setPartitioned(false)
@@ -142,17 +142,16 @@ func TestBackpressureNamesItsCause(t *testing.T) {
 	} {
 		clocktest.Run(t, func(t *testing.T) {
 			_, owner := startRecording(t)
-			p := &pipeline{services: owner.services, backlog: newBacklog("other", owner.spool, &memoryBudget{})}
-			p.camera.Store(&cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}})
+			p := newPipeline(owner.services, cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}}, newBacklog("other", owner.spool, &memoryBudget{}))
 			s, segments := newTestSegmenter()
 			s.addFrame(newTestFrame(&rtspSession{}, 0, 25), 0)
 			s.finishOpenSegment()
-			held := (*segments)[0]
-			held.Size, held.End, held.isEncoded = test.size, held.Start.Add(time.Second), test.isEncoded
-			p.backlog.push(held)
-			require.Equal(t, expected, p.describeBackpressure().Cause)
-			held.End = held.Start.Add(100 * time.Millisecond) // little more than its keyframe
-			require.Equal(t, expected, p.describeBackpressure().Cause)
+			entry := (*segments)[0]
+			entry.Size, entry.End, entry.isEncoded = test.size, entry.Start.Add(time.Second), test.isEncoded
+			p.backlog.push(entry)
+			require.Equal(t, expected, p.observer.describeBackpressure().Cause)
+			entry.End = entry.Start.Add(100 * time.Millisecond) // little more than its keyframe
+			require.Equal(t, expected, p.observer.describeBackpressure().Cause)
 		})
 	}
 }
@@ -160,8 +159,7 @@ func TestBackpressureNamesItsCause(t *testing.T) {
 func TestBackpressureBlamesAnOverRateCameraWhileItsExcessWaitsForTheEncoder(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		_, owner := startRecording(t)
-		p := &pipeline{services: owner.services, backlog: newBacklog("other", owner.spool, &memoryBudget{})}
-		p.camera.Store(&cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}})
+		p := newPipeline(owner.services, cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}}, newBacklog("other", owner.spool, &memoryBudget{}))
 		p.backlog.creditLimit.Store(1 << 30)
 		s, segments := newTestSegmenter()
 		// Backpressure leaves one keyframe of every third GOP, which alone is within the contract.
@@ -171,13 +169,13 @@ func TestBackpressureBlamesAnOverRateCameraWhileItsExcessWaitsForTheEncoder(t *t
 			(*segments)[index].Size = size
 			p.backlog.push((*segments)[index])
 			if index == 1 {
-				require.Equal(t, cluster.CauseOverRate, p.describeBackpressure().Cause)
+				require.Equal(t, cluster.CauseOverRate, p.observer.describeBackpressure().Cause)
 			}
 		}
 		(*segments)[0].state = stateOffered
-		require.Equal(t, cluster.CauseOverRate, p.describeBackpressure().Cause)
+		require.Equal(t, cluster.CauseOverRate, p.observer.describeBackpressure().Cause)
 		(*segments)[1].state = stateOffered
-		require.Equal(t, cluster.CauseCaptureStalled, p.describeBackpressure().Cause)
+		require.Equal(t, cluster.CauseCaptureStalled, p.observer.describeBackpressure().Cause)
 	})
 }
 

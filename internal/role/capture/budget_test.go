@@ -43,7 +43,7 @@ func TestHungSpoolLowersTheCreditOfCameras(t *testing.T) {
 	for range 15 {
 		for _, b := range backlogs {
 			if b.hasCredit() {
-				b.push(&heldSegment{Header: segment.Header{Size: segmentSize}, body: bufferpool.Get(1)})
+				b.push(&backlogSegment{Header: segment.Header{Size: segmentSize}, body: bufferpool.Get(1)})
 			}
 		}
 	}
@@ -54,9 +54,9 @@ func TestFormerOwnerSpoolsVideoAboveTheBudgetAtOnce(t *testing.T) {
 	var budget memoryBudget
 	b := newBacklog(testCameraID, newSpool(vfs.NewMemory(), "spool", 1<<40, nil, nil), &budget)
 	for index := range 4 {
-		held := &heldSegment{Header: segment.Header{Size: baseMemoryBudget / 2}, body: bufferpool.Get(1)}
-		b.push(held)
+		entry := &backlogSegment{Header: segment.Header{Size: baseMemoryBudget / 2}, body: bufferpool.Get(1)}
+		b.push(entry)
 		b.setState(stateOffered, hasState(statePending))
-		require.Equal(t, index >= 2, held.isSpooling)
+		require.Equal(t, index >= 2, entry.isSpooling)
 	}
 }

@@ -115,7 +115,7 @@ func TestRefusedStandbyDoesNotBlameTheCameraForItsTakeover(t *testing.T) {
 				c.assignCamera("capture-0", "capture-1")
 				time.Sleep(time.Second)
 				if variant.hadFailed {
-					nodes[1].getPipeline(testCameraID).recordLoss(cluster.Gap{Cause: cluster.CauseCameraUnreachable})
+					nodes[1].getPipeline(testCameraID).main.recordLoss(cluster.Gap{Cause: cluster.CauseCameraUnreachable})
 				}
 				time.Sleep(7200 * time.Millisecond)
 				expected := cluster.CauseDiscontinuity
@@ -146,7 +146,7 @@ func TestStandbyThatWinsTheOnlySessionKeepsTheOwnersCause(t *testing.T) {
 			time.Sleep(6200 * time.Millisecond)
 			nodes[0].mustReconnect.Store(true)
 			time.Sleep(2500 * time.Millisecond)
-			firstKeyframe := nodes[1].getPipeline(testCameraID).streamingSince.load()
+			firstKeyframe := nodes[1].getPipeline(testCameraID).reception.getStreamingSince()
 			require.NotZero(t, firstKeyframe)
 			c.moveCamera("capture-1", nextStandby, cluster.Move{Reason: cluster.MoveReceiveLate, FirstKeyframe: firstKeyframe})
 			time.Sleep(10 * time.Second)
@@ -169,13 +169,13 @@ func TestDrainIsNoFaultIfTheStandbyWinsTheOnlySession(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.assignCamera("capture-0", "capture-1")
 		time.Sleep(6200 * time.Millisecond)
-		nodes[1].getPipeline(testCameraID).gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, 0, c.clock.Now())
+		nodes[1].getPipeline(testCameraID).observer.gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, 0, c.clock.Now())
 		nodes[2].client.isPartitioned.Store(true) // It learns of the move after the standby has connected.
 		c.moveCamera("capture-2", "capture-1", cluster.Move{Reason: cluster.MoveDrain, ClosesFirst: true})
 		time.Sleep(400 * time.Millisecond)
 		nodes[2].client.isPartitioned.Store(false)
 		time.Sleep(2 * time.Second)
-		firstKeyframe := nodes[1].getPipeline(testCameraID).streamingSince.load()
+		firstKeyframe := nodes[1].getPipeline(testCameraID).reception.getStreamingSince()
 		require.NotZero(t, firstKeyframe)
 		c.moveCamera("capture-1", "capture-2", cluster.Move{Reason: cluster.MoveReceiveLate, FirstKeyframe: firstKeyframe})
 		time.Sleep(10 * time.Second)

@@ -94,10 +94,10 @@ type testSession struct {
 	converter mediaclock.Converter
 	id        uint32
 	identity  *rtspSession
-	held      []heldFrame
+	buffered  []bufferedFrame
 }
 
-type heldFrame struct {
+type bufferedFrame struct {
 	media.Frame
 	position   mediaclock.Position
 	lossBefore cluster.GapCause
@@ -106,9 +106,8 @@ type heldFrame struct {
 // receiveCamera connects to the camera again whenever a session ends.
 func (n *testNode) receiveCamera(ctx context.Context, receiver *pipeline) {
 	defer receiver.backlog.isReceiving.Store(false)
-	defer receiver.segmenter.finishOpenSegment()
+	defer receiver.reception.segmenter.finishOpenSegment()
 	var mapper mediaclock.Mapper
-	stream := mainStream{pipeline: receiver}
 	for c := n.cluster; concurrency.Sleep(ctx, c.latencies.Load().connect+time.Millisecond); {
 		isAccepted := c.sessionCount.Add(1) == 1 || c.model.kind != singleSessionCamera
 		if isAccepted {
@@ -121,10 +120,10 @@ func (n *testNode) receiveCamera(ctx context.Context, receiver *pipeline) {
 		c.sessionCount.Add(-1)
 		if ctx.Err() == nil {
 			if isAccepted {
-				receiver.isRefused.Store(false)
-				receiver.recordLoss(cluster.Gap{Cause: cluster.CauseCameraUnreachable})
+				receiver.reception.state.update(func(state *receptionState) { state.isRefused = false })
+				receiver.main.recordLoss(cluster.Gap{Cause: cluster.CauseCameraUnreachable})
 			} else {
-				stream.recordFailure(io.EOF, true)
+				receiver.main.recordFailure(io.EOF, true)
 			}
 			concurrency.Sleep(ctx, tickInterval)
 		}
@@ -154,8 +153,8 @@ func (s *testSession) receiveFrames(ctx context.Context) {
 			return
 		}
 		if isLate || s.isStalled.Load() {
-			if s.isStalled.Load() && s.receiver.streamingSince.load() != 0 || s.receiver.lastArrival.load() == 0 {
-				s.receiver.recordLoss(cluster.Gap{Cause: cluster.CauseCameraStalled})
+			if s.isStalled.Load() && s.receiver.reception.getStreamingSince() != 0 || s.receiver.reception.getState().lastArrival == 0 {
+				s.receiver.main.recordLoss(cluster.Gap{Cause: cluster.CauseCameraStalled})
 			}
 			lossBefore, needsKeyframe = cluster.CauseCameraStalled, true
 			continue
@@ -180,7 +179,7 @@ func (s *testSession) receiveFrames(ctx context.Context) {
 		}
 		position, _ := s.timing.ObserveFrame(sample)
 		if !needsKeyframe {
-			s.held, lossBefore = append(s.held, heldFrame{frame, position, lossBefore}), ""
+			s.buffered, lossBefore = append(s.buffered, bufferedFrame{frame, position, lossBefore}), ""
 		}
 		if c.getFrameTime(index+1).Add(transit+s.getReceiveDelay()) > c.clock.Now() {
 			s.timing.ObserveIdle(c.clock.Now())
@@ -192,8 +191,8 @@ func (s *testSession) receiveFrames(ctx context.Context) {
 func (s *testSession) getReceiveDelay() time.Duration { return time.Duration(s.receiveDelay.Load()) }
 
 func (s *testSession) deliverFrames(ctx context.Context) {
-	for ; s.timing.IsAnchored() && len(s.held) > 0; s.held = s.held[1:] {
-		next := s.held[0]
+	for ; s.timing.IsAnchored() && len(s.buffered) > 0; s.buffered = s.buffered[1:] {
+		next := s.buffered[0]
 		monotonic, _ := s.timing.AssignTime(next.position)
 		var hasStepped bool
 		if next.Time, hasStepped = s.converter.ConvertTime(monotonic, s.env.Clock.GetReading(), next.Keyframe); hasStepped {
@@ -203,7 +202,7 @@ func (s *testSession) deliverFrames(ctx context.Context) {
 		s.noteReceived(parseIdentity(next.Frame))
 		received := newReceivedFrame(next.Frame, s.timing, s.identity)
 		received.clockStepCount = s.converter.GetStepCount()
-		_ = s.receiver.receiveFrame(ctx, received, next.lossBefore)
+		_ = s.receiver.main.receiveFrame(ctx, received, next.lossBefore)
 	}
 }
 

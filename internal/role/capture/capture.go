@@ -98,7 +98,7 @@ type services struct {
 	runTime    runTimeFile
 	// canStoreTimeError is false during an upgrade from a version that cannot read a segment's time error.
 	canStoreTimeError atomic.Bool
-	// clusterTimeAdopted is closed once all held video is dated by the cluster clock. None is stored before.
+	// clusterTimeAdopted is closed once all video in the backlogs is dated by the cluster clock. None is stored before.
 	clusterTimeAdopted chan struct{}
 	// dialSocket, unless nil, replaces TCP for the connections to cameras.
 	dialSocket func(ctx context.Context, address string) (rtsp.Socket, error)

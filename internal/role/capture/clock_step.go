@@ -34,7 +34,7 @@ func (s *supervisor) adoptClusterTime(pipelines []*pipeline) {
 	}
 	isStopping := false
 	for _, running := range pipelines {
-		if correction != 0 && !running.wasSynchronizedAtStart {
+		if correction != 0 && !running.intake.wasSynchronizedAtStart {
 			running.stop()
 			isStopping = true
 		}
@@ -42,8 +42,8 @@ func (s *supervisor) adoptClusterTime(pipelines []*pipeline) {
 	if isStopping {
 		return
 	}
-	for id, held := range s.backlogs {
-		if end := held.correctTimes(correction, s.env.Clock.GetStartTime()); end != 0 {
+	for id, b := range s.backlogs {
+		if end := b.correctTimes(correction, s.env.Clock.GetStartTime()); end != 0 {
 			s.publisher.Publish(newGapEvent(id, end, cluster.Gap{
 				Cause: cluster.CauseDiscontinuity, Message: "the wall clock of capture node " + s.env.Config.Name + " was wrong",
 				End: max(s.env.Clock.Now(), end),
@@ -58,19 +58,19 @@ func (b *backlog) correctTimes(correction time.Duration, processStart clock.Time
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var recoveredEnd clock.Time
-	for _, held := range b.segments {
-		if held.isUnsynchronized && held.isRecovered(b) {
-			recoveredEnd = max(recoveredEnd, held.End)
+	for _, entry := range b.segments {
+		if entry.isUnsynchronized && entry.isRecovered(b) {
+			recoveredEnd = max(recoveredEnd, entry.End)
 		}
 	}
-	for _, held := range b.segments {
+	for _, entry := range b.segments {
 		shift := correction
-		if held.isRecovered(b) {
+		if entry.isRecovered(b) {
 			shift = chooseRecoveredShift(correction, processStart.Sub(recoveredEnd))
 		}
-		if held.isUnsynchronized && shift != 0 {
-			held.Header, held.frames = shiftHeader(held.Header, shift), join.ShiftFrames(held.frames, shift)
-			held.timeShift, held.finishedAt, held.next, movedUntil = shift, held.End, join.Frame{}, held.End
+		if entry.isUnsynchronized && shift != 0 {
+			entry.Header, entry.frames = shiftHeader(entry.Header, shift), join.ShiftFrames(entry.frames, shift)
+			entry.timeShift, entry.finishedAt, entry.next, movedUntil = shift, entry.End, join.Frame{}, entry.End
 		}
 	}
 	return movedUntil
@@ -97,6 +97,6 @@ func shiftHeader(header segment.Header, shift time.Duration) segment.Header {
 }
 
 // removeClockSteps returns gap on the side of the clock's steps that run is on.
-func (s *services) removeClockSteps(gap join.Gap, run heldRun) join.Gap {
+func (s *services) removeClockSteps(gap join.Gap, run backlogRun) join.Gap {
 	return gap.RemoveClockSteps(s.env.Clock.GetReading().Steps, run.segments[0].clockStepCount)
 }

@@ -39,7 +39,7 @@ func startCandidate(t *testing.T, behavior simulator.Behavior, password string) 
 }
 
 func (p *pipeline) setPassword(password string) {
-	camera := *p.camera.Load()
+	camera := *p.assignment.getCamera()
 	camera.Spec.Password = password
 	p.update(camera)
 }
@@ -60,15 +60,15 @@ func TestChangedCredentialsKeepTheSessionAndArePendingUntilAccepted(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			clocktest.Run(t, func(t *testing.T) {
 				p := startCandidate(t, test.behavior, "old")
-				waitUntil(t, "video arrives", func() bool { return p.streamingSince.load() != 0 })
-				since := p.streamingSince.load()
+				waitUntil(t, "video arrives", func() bool { return p.reception.getStreamingSince() != 0 })
+				since := p.reception.getStreamingSince()
 				p.setPassword("new")
 				changedAt := p.env.Clock.Now()
 				waitUntil(t, "video continues", func() bool {
-					return p.segmenter.hasCertainlyPassed(changedAt.Add(time.Second)) &&
+					return p.reception.segmenter.hasCertainlyPassed(changedAt.Add(time.Second)) &&
 						p.getStatus(changedAt, false).HasPendingCredentials == test.expectedPending
 				})
-				require.Equal(t, since, p.streamingSince.load())
+				require.Equal(t, since, p.reception.getStreamingSince())
 				require.EqualValues(t, 1, p.counters.sessions.Load())
 			})
 		})
@@ -78,9 +78,9 @@ func TestChangedCredentialsKeepTheSessionAndArePendingUntilAccepted(t *testing.T
 func TestNewCredentialsReplaceRejectedOnes(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		p := startCandidate(t, simulator.Behavior{Username: "operator", Password: "new"}, "old")
-		waitUntil(t, "the login fails", func() bool { return p.gaps.getState().Cause == cluster.CauseAuthenticationFailed })
+		waitUntil(t, "the login fails", func() bool { return p.observer.gaps.getState().Cause == cluster.CauseAuthenticationFailed })
 		p.setPassword("new")
-		waitUntil(t, "video arrives", func() bool { return p.streamingSince.load() != 0 })
-		require.False(t, p.hasPendingCredentials())
+		waitUntil(t, "video arrives", func() bool { return p.reception.getStreamingSince() != 0 })
+		require.False(t, p.dialer.hasPendingCredentials())
 	})
 }

@@ -23,7 +23,7 @@ const (
 
 // encoder shares a fixed number of CPU slots by DRR on two levels: between segments and session setups by their CPU
 // time, and within each class between cameras. Each class gets half of the time, and what the other leaves. No slot is
-// held while waiting on the network.
+// occupied while waiting on the network.
 type encoder struct {
 	work      node.Work
 	slotCount int
@@ -160,4 +160,11 @@ func (e *encoder) finishSetup(camera string, setup *pendingSetup) {
 		enqueue()
 	}
 	close(setup.finished)
+}
+
+// isSetupPending reports whether the camera's session setup still waits for a slot.
+func (e *encoder) isSetupPending(camera string) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.pendingSetups[camera] != nil
 }

@@ -13,10 +13,10 @@ func (s *supervisor) addEvacuationProgress(report *cluster.NodeReport) {
 	for id, b := range s.backlogs {
 		running := s.pipelines[id]
 		// The owner of the camera receives the same frames as a standby or a candidate.
-		isSecondSession := running != nil && (running.isStandby() || running.isCandidate()) && !running.isResponsible()
-		b.findSegment(0, func(held *heldSegment) bool {
-			if held.state == stateOffered || held.state != stateSettled && !isSecondSession {
-				report.UnstoredBytes += int64(held.Size)
+		isSecondSession := running != nil && (running.assignment.isStandby() || running.assignment.isCandidate()) && !running.local.isResponsible()
+		b.findSegment(0, func(entry *backlogSegment) bool {
+			if entry.state == stateOffered || entry.state != stateSettled && !isSecondSession {
+				report.UnstoredBytes += int64(entry.Size)
 			}
 			return false
 		})

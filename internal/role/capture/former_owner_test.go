@@ -23,7 +23,7 @@ func TestOwnerThatNeverRecoveredDoesNotBlameItsCamera(t *testing.T) {
 			time.AfterFunc(time.Second/2, func() { owner.client.isPartitioned.Store(false) })
 			former.leaveView()
 			time.Sleep(handoverTimeout)
-			require.Equal(t, cluster.CauseCaptureStalled, former.gaps.getState().Cause)
+			require.Equal(t, cluster.CauseCaptureStalled, former.observer.gaps.getState().Cause)
 		})
 	}
 }

@@ -208,7 +208,7 @@ func TestFailoverToAStandbyIsNotALostTrial(t *testing.T) {
 			nodes[0].receiveDelay.Store(int64(3 * time.Second))
 			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
 			time.Sleep(2 * time.Second)
-			require.Equal(t, reason == cluster.MoveReceiveLate, former.hasLostTrial(), reason)
+			require.Equal(t, reason == cluster.MoveReceiveLate, former.observer.hasLostTrial(), reason)
 		})
 	}
 }
@@ -230,7 +230,7 @@ func TestGapThatTheStandbySharedStaysTheCamerasAfterALostTrial(t *testing.T) {
 			time.Sleep(550 * time.Millisecond)
 			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
 			time.Sleep(5 * time.Second)
-			require.Equal(t, reason == cluster.MoveOwnerFailing, former.hasLostTrial(), "only the link was slow otherwise")
+			require.Equal(t, reason == cluster.MoveOwnerFailing, former.observer.hasLostTrial(), "only the link was slow otherwise")
 			require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 8*time.Second), reason)
 			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second), reason)
 		})
@@ -437,11 +437,11 @@ func TestDemotedOwnerWithAFullWindowKeepsReadingTheCamera(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
 		c.assignCamera("capture-0", "capture-1")
 		time.Sleep(5 * time.Second)
-		since := nodes[0].getPipeline(testCameraID).streamingSince.load()
+		since := nodes[0].getPipeline(testCameraID).reception.getStreamingSince()
 		c.setLatencies(latencies{sync: 30 * time.Second})
 		time.Sleep(11 * time.Second)
 		c.assignCamera("capture-1", "capture-0")
 		time.Sleep(10 * time.Second)
-		require.Equal(t, since, nodes[0].getPipeline(testCameraID).streamingSince.load())
+		require.Equal(t, since, nodes[0].getPipeline(testCameraID).reception.getStreamingSince())
 	})
 }

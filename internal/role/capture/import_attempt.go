@@ -32,7 +32,7 @@ type importAttempt struct {
 	*importer
 	backlog     *backlog
 	neighbors   *neighborReader
-	run         heldRun
+	run         backlogRun
 	hasProgress bool
 
 	listing videolog.GapListing
@@ -51,7 +51,7 @@ type gapFill struct {
 func (a *importAttempt) importRun() error {
 	ctx, cancel := context.WithTimeout(a.ctx, videolog.MaxImportDuration)
 	defer cancel()
-	// Most runs hold nothing that the log lacks, and then no epoch is opened.
+	// Most runs contain nothing that the log lacks, and then no epoch is opened.
 	fill, err := a.planFill(ctx)
 	switch {
 	case err != nil:
@@ -204,10 +204,10 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 	}
 	first, last := a.run.findSegment(fill.From), a.run.findSegment(fill.To-1)
 	for position := first; position <= min(last, first+maxImportSegments-1); position++ {
-		held, offset := a.run.segments[position], a.run.offsets[position]
+		entry, offset := a.run.segments[position], a.run.offsets[position]
 		part := storedPart{
-			Interval: clock.Interval{Start: fill.times.MapTime(held.Start), End: fill.times.MapTime(held.End)},
-			from:     max(fill.From-offset, 0), to: min(fill.To-offset, len(held.frames)),
+			Interval: clock.Interval{Start: fill.times.MapTime(entry.Start), End: fill.times.MapTime(entry.End)},
+			from:     max(fill.From-offset, 0), to: min(fill.To-offset, len(entry.frames)),
 		}
 		if position == first {
 			part.Start = fill.times.Target.Start
@@ -218,11 +218,11 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 		if err := epoch.WaitForCredit(ctx); err != nil {
 			return err
 		}
-		appended, err := a.buildSegment(a.backlog, held, &part, fill.times)
+		appended, err := a.buildSegment(a.backlog, entry, &part, fill.times)
 		if err != nil {
 			return err
 		}
-		a.backlog.recordWrite(held, part, nil)
+		a.backlog.recordWrite(entry, part, nil)
 		if err := epoch.Append(ctx, appended); err != nil {
 			appended.Body.Release()
 			return err
@@ -234,17 +234,17 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 // settleRun settles the offered segments that the log has passed, when no gap can take any of their frames.
 func (a *importAttempt) settleRun() (err error) {
 	writable := a.run.segments[a.run.findSegment(a.run.First):a.run.findSegment(a.run.Limit)]
-	a.backlog.updateStates(func(held *heldSegment) heldState {
-		if held.state != stateOffered || held.serial < writable[0].serial || held.serial > writable[len(writable)-1].serial {
-			return held.state
+	a.backlog.updateStates(func(entry *backlogSegment) segmentState {
+		if entry.state != stateOffered || entry.serial < writable[0].serial || entry.serial > writable[len(writable)-1].serial {
+			return entry.state
 		}
-		if held.End > a.passedUntil {
+		if entry.End > a.passedUntil {
 			err = errLogBehind
-			held.isRedundant = held.getFrame(len(held.frames)-1).Earliest < a.listing.AcknowledgedUntil
-			return held.state
+			entry.isRedundant = entry.getFrame(len(entry.frames)-1).Earliest < a.listing.AcknowledgedUntil
+			return entry.state
 		}
 		a.hasProgress = true
-		for _, frame := range held.frames {
+		for _, frame := range entry.frames {
 			if slices.ContainsFunc(a.listing.Gaps, func(gap clock.Interval) bool { return gap.Contains(frame.Latest) }) {
 				a.counters.unplacedFrames.Add(1)
 			}

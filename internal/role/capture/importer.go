@@ -15,7 +15,7 @@ import (
 
 const (
 	// An import is about 20 round trips and one transfer. On a congested link the round trips dominate, so many imports
-	// run at once, and only maxImportTransfers of them hold a writer's window of video.
+	// run at once, and only maxImportTransfers of them have a writer's window of video.
 	maxConcurrentImports = 64
 	maxImportTransfers   = 16
 	// An import waits for the log to continue after a gap, which takes about one segment. After flushTimeout without
@@ -44,12 +44,12 @@ func newImporter(shared *services) *importer {
 	}
 }
 
-// offerUntil leaves the pending segments with a serial up to lastSerial to the importer.
-func (p *pipeline) offerUntil(lastSerial uint64) {
-	p.backlog.setState(stateOffered, func(held *heldSegment) bool {
-		return held.state == statePending && held.serial <= lastSerial
+// offerUntil leaves the pending segments of b with a serial up to lastSerial to the importer.
+func (i *importer) offerUntil(b *backlog, lastSerial uint64) {
+	b.setState(stateOffered, func(entry *backlogSegment) bool {
+		return entry.state == statePending && entry.serial <= lastSerial
 	})
-	p.importer.start(p.backlog)
+	i.start(b)
 }
 
 // start makes the importer check the offered segments of b.

@@ -22,26 +22,26 @@ func TestResumedNodeBoundsItsMemory(t *testing.T) {
 		b := newBacklog(testCameraID, slowSpool, &budget)
 		b.creditLimit.Store(int64(computeBurstBytes(segmentSize)))
 		for second := 0; second < pauseSeconds && b.hasCredit(); second++ {
-			b.push(&heldSegment{Header: segment.Header{Size: segmentSize}, body: bufferpool.Get(1)})
+			b.push(&backlogSegment{Header: segment.Header{Size: segmentSize}, body: bufferpool.Get(1)})
 			b.setState(stateOffered, hasState(statePending))
 		}
 	}
 	require.LessOrEqual(t, budget.getUsedBytes(), maxGrowthBytes)
 }
 
-func TestFencedOwnerWithAStaleViewHoldsOneSegmentWhileTheSpoolIsBehind(t *testing.T) {
+func TestFencedOwnerWithAStaleViewBuffersOneSegmentWhileTheSpoolIsBehind(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		_, owner := startRecording(t)
 		hungSpool, budget := newSpool(vfs.NewMemory(), "spool", 1<<40, nil, nil), &memoryBudget{}
 		budget.waitingBytes.Store(2 * baseMemoryBudget)
-		p := &pipeline{services: owner.services, backlog: newBacklog("other", hungSpool, budget)}
-		p.update(cluster.Camera{Owner: owner.getName(), Spec: cluster.CameraSpec{BitrateMbps: 4}})
-		p.acknowledgedUntil.store(testOrigin)
+		p := newPipeline(owner.services, cluster.Camera{Owner: owner.getName(), Spec: cluster.CameraSpec{BitrateMbps: 4}},
+			newBacklog("other", hungSpool, budget))
+		p.local.state.update(func(state *writerState) { state.acknowledgedUntil = testOrigin })
 		s, segments := newTestSegmenter()
 		s.addFrame(newTestFrame(&rtspSession{}, 0, 7), 0)
 		s.finishOpenSegment()
 		require.True(t, p.backlog.hasCredit())
-		p.submitSegment((*segments)[0])
+		p.intake.submitSegment((*segments)[0])
 		require.False(t, p.backlog.hasCredit())
 		require.Greater(t, budget.waitingBytes.Load(), int64(2*baseMemoryBudget))
 	})
@@ -51,17 +51,16 @@ func TestFencedOwnerWithAStaleViewHoldsOneSegmentWhileTheSpoolIsBehind(t *testin
 func TestBackpressureBlamesAnOverRateCameraWithShortRuns(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		_, owner := startRecording(t)
-		p := &pipeline{services: owner.services, backlog: newBacklog("other", owner.spool, &memoryBudget{})}
-		p.camera.Store(&cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}})
+		p := newPipeline(owner.services, cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}}, newBacklog("other", owner.spool, &memoryBudget{}))
 		s, segments := newTestSegmenter()
 		for index := range 3 {
 			s.addFrame(newTestFrame(&rtspSession{}, 7*index, 7), 0)
 			s.finishOpenSegment()
-			held := (*segments)[index]
-			held.Size, held.End, held.isEncoded = 500_000, held.Start.Add(250*time.Millisecond), true
+			entry := (*segments)[index]
+			entry.Size, entry.End, entry.isEncoded = 500_000, entry.Start.Add(250*time.Millisecond), true
 			p.backlog.creditLimit.Store(int64(computeBurstBytes(500_000)))
-			p.backlog.push(held)
+			p.backlog.push(entry)
 		}
-		require.Equal(t, cluster.CauseOverRate, p.describeBackpressure().Cause)
+		require.Equal(t, cluster.CauseOverRate, p.observer.describeBackpressure().Cause)
 	})
 }

@@ -17,8 +17,8 @@ func (s *supervisor) findLiveFeed(stream captureapi.LiveStream) *livefeed.Feed {
 	case running == nil:
 		return nil
 	case stream.IsSub:
-		return &running.subFeed
+		return &running.sub.feed
 	default:
-		return &running.mainFeed
+		return &running.main.feed
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// maxJoinDistance is how far from a gap the log can hold the proof of a join: a GOP, and a time error as long.
+// maxJoinDistance is how far from a gap the log can contain the proof of a join: a GOP, and a time error as long.
 const maxJoinDistance = 2 * maxKeyframeWait
 
 // neighborReader reads the stored frames on both sides of the gaps of one camera. It keeps the descriptions of the
@@ -42,7 +42,7 @@ func newNeighborReader(fetchSegment segmentFetcher, b *backlog) *neighborReader 
 // readLeft returns the frames before gapStart that join.Fit needs for run, and sets run.OwnStart. logRuns is in time
 // order. With an error it returns the frames that it has read.
 func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, gapStart clock.Time,
-	run *heldRun) (left []join.Frame, err error) {
+	run *backlogRun) (left []join.Frame, err error) {
 	run.OwnStart = r.backlog.locateOwnEdge(*run, logEdge{time: gapStart}, true)
 	edge := gapStart
 	for _, logRun := range slices.Backward(logRuns) {
@@ -71,7 +71,7 @@ func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, ga
 // readRight mirrors readLeft. If the contiguous video ends before it has enough frames, it returns that end as
 // truncatedAt.
 func (r *neighborReader) readRight(ctx context.Context, logRuns []segment.Run, gapEnd clock.Time,
-	run *heldRun) (right []join.Frame, truncatedAt clock.Time, err error) {
+	run *backlogRun) (right []join.Frame, truncatedAt clock.Time, err error) {
 	run.OwnEnd = r.backlog.locateOwnEdge(*run, logEdge{time: gapEnd}, false)
 	isEnough := func() bool { return run.OwnEnd.IsKnown || len(right) > 0 && !run.NeedsLaterFrames(right) }
 	edge := gapEnd

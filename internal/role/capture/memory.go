@@ -16,23 +16,23 @@ import (
 // maxMemorySegments is the number of a camera's waiting segments beyond which new ones go to the spool.
 const maxMemorySegments = 4
 
-// chargeMemory adds the memory of held, times sign, to the camera's credit and the node's budget. The mutex must
-// be held.
-func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
-	size := sign * int64(held.Size)
-	if held.state == stateWriting {
+// chargeMemory adds the memory of entry, times sign, to the camera's credit and the node's budget. The mutex must
+// be locked.
+func (b *backlog) chargeMemory(entry *backlogSegment, sign int64) {
+	size := sign * int64(entry.Size)
+	if entry.state == stateWriting {
 		b.budget.writingBytes.Add(size)
 	}
-	if held.body == nil {
+	if entry.body == nil {
 		return
 	}
-	if !held.isRing || held.state != statePending {
+	if !entry.isRing || entry.state != statePending {
 		b.budget.waitingBytes.Add(size)
 	}
-	if held.state == statePending {
+	if entry.state == statePending {
 		b.creditBytes.Add(size)
 	}
-	if held.isSpooling && (held.state == stateOffered || held.isAfterFence) {
+	if entry.isSpooling && (entry.state == stateOffered || entry.isAfterFence) {
 		b.spoolingBytes.Add(size)
 	}
 	if sign < 0 {
@@ -41,10 +41,10 @@ func (b *backlog) chargeMemory(held *heldSegment, sign int64) {
 }
 
 // setSpooling requires the mutex.
-func (b *backlog) setSpooling(held *heldSegment, isSpooling bool) {
-	b.chargeMemory(held, -1)
-	held.isSpooling = isSpooling
-	b.chargeMemory(held, 1)
+func (b *backlog) setSpooling(entry *backlogSegment, isSpooling bool) {
+	b.chargeMemory(entry, -1)
+	entry.isSpooling = isSpooling
+	b.chargeMemory(entry, 1)
 }
 
 // hasCredit reports whether the camera may be read. While the spool is behind, the credit is one second at
@@ -64,7 +64,7 @@ func (b *backlog) waitForCredit(ctx context.Context) error {
 		select {
 		case <-b.creditReturned:
 		case <-time.After(redialInterval): // The spool may have room again.
-			b.spoolSegments(func(held *heldSegment) bool { return !held.isOverRate })
+			b.spoolSegments(func(entry *backlogSegment) bool { return !entry.isOverRate })
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -73,13 +73,13 @@ func (b *backlog) waitForCredit(ctx context.Context) error {
 }
 
 // shouldSpool reports whether a new segment should wait on the disk. Video above the rate contract does not use the
-// spool. The mutex must be held.
-func (b *backlog) shouldSpool(added *heldSegment) bool {
+// spool. The mutex must be locked.
+func (b *backlog) shouldSpool(added *backlogSegment) bool {
 	index, _ := b.findSerial(added.serial)
 	pendingCount, isStoring := 0, false
-	for _, held := range b.segments[:index] {
-		isStoring = isStoring || held.state == stateWriting || held.state == stateOffered
-		if held.state == statePending {
+	for _, entry := range b.segments[:index] {
+		isStoring = isStoring || entry.state == stateWriting || entry.state == stateOffered
+		if entry.state == statePending {
 			pendingCount++
 		}
 	}
@@ -89,62 +89,62 @@ func (b *backlog) shouldSpool(added *heldSegment) bool {
 }
 
 // spoolSegments schedules the waiting segments in memory for which accept is true for the spool.
-func (b *backlog) spoolSegments(accept func(*heldSegment) bool) {
+func (b *backlog) spoolSegments(accept func(*backlogSegment) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, held := range b.segments {
-		if accept(held) {
-			b.scheduleSpooling(held)
+	for _, entry := range b.segments {
+		if accept(entry) {
+			b.scheduleSpooling(entry)
 		}
 	}
 }
 
 // scheduleSpooling requires the mutex.
-func (b *backlog) scheduleSpooling(held *heldSegment) {
-	if held.state != stateWriting && held.body != nil && !held.isSpooling {
-		b.setSpooling(held, b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(held) }, int64(held.Size)))
+func (b *backlog) scheduleSpooling(entry *backlogSegment) {
+	if entry.state != stateWriting && entry.body != nil && !entry.isSpooling {
+		b.setSpooling(entry, b.spool.queue.TryPush(b.camera, func() { b.moveToSpool(entry) }, int64(entry.Size)))
 	}
 }
 
 // spoolDuringOutage runs on each tick. While storage is unavailable, it spools the segments that shouldSpool has left in
 // memory and those in the writer's window, so that a crash does not lose the start of the outage.
-func (p *pipeline) spoolDuringOutage(now clock.Time) {
-	if p.getRecordNodeWait(now) <= maxStorageLatency {
+func (l *localWriter) spoolDuringOutage(now clock.Time) {
+	if l.getRecordNodeWait(now) <= maxStorageLatency {
 		return
 	}
-	b, writer := p.backlog, p.writer.Load()
+	b, writer := l.backlog, l.getState().writer
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, held := range b.segments {
+	for _, entry := range b.segments {
 		// A segment is tried once, because a full or failing spool would otherwise be retried on each tick.
-		if held.isOutageHandled || !held.isEncoded || held.isOverRate || held.isSpooling || held.file.exists() {
+		if entry.isOutageHandled || !entry.isEncoded || entry.isOverRate || entry.isSpooling || entry.file.exists() {
 			continue
 		}
-		held.isOutageHandled = true
-		if held.state == statePending || held.state == stateWriting && writer != nil {
-			b.setSpooling(held, b.spool.queue.TryPush(b.camera, func() { b.copyToSpool(held, writer) }, int64(held.Size)))
+		entry.isOutageHandled = true
+		if entry.state == statePending || entry.state == stateWriting && writer != nil {
+			b.setSpooling(entry, b.spool.queue.TryPush(b.camera, func() { b.copyToSpool(entry, writer) }, int64(entry.Size)))
 		}
 	}
 }
 
 // copyToSpool gives a file to a segment that may be in the window of writer, which may be nil. The segment stays in
 // memory, so a spool that fails does not lose it.
-func (b *backlog) copyToSpool(held *heldSegment, writer *videolog.Writer) {
+func (b *backlog) copyToSpool(entry *backlogSegment, writer *videolog.Writer) {
 	b.mutex.Lock()
-	start, checksum, isInWindow := held.Start, held.CRC32C, held.state == stateWriting && writer != nil
+	start, checksum, isInWindow := entry.Start, entry.CRC32C, entry.state == stateWriting && writer != nil
 	if isInWindow {
-		start = held.writes[len(held.writes)-1].Start
+		start = entry.writes[len(entry.writes)-1].Start
 	}
 	b.mutex.Unlock()
-	body := b.retainBody(held)
+	body := b.retainBody(entry)
 	if body == nil && isInWindow {
 		body = writer.CopyBody(start, checksum)
 	}
 	if body == nil {
-		b.moveToSpool(held) // A writer that has closed meanwhile has returned the body.
+		b.moveToSpool(entry) // A writer that has closed meanwhile has returned the body.
 		return
 	}
-	b.writeSpoolFile(held, body, false)
+	b.writeSpoolFile(entry, body, false)
 }
 
 // moveAllToSpool saves the segments in memory, as far as the spool has room, before the process exits.
@@ -152,58 +152,58 @@ func (b *backlog) moveAllToSpool() {
 	b.mutex.Lock()
 	segments := slices.Clone(b.segments)
 	b.mutex.Unlock()
-	for _, held := range segments {
-		b.moveToSpool(held)
+	for _, entry := range segments {
+		b.moveToSpool(entry)
 	}
 }
 
 // moveToSpool holds no lock during the write, so that the writer never waits for the spool.
-func (b *backlog) moveToSpool(held *heldSegment) {
+func (b *backlog) moveToSpool(entry *backlogSegment) {
 	b.mutex.Lock()
-	body := held.body
-	if body == nil || held.state == stateWriting {
-		b.setSpooling(held, false)
+	body := entry.body
+	if body == nil || entry.state == stateWriting {
+		b.setSpooling(entry, false)
 		b.mutex.Unlock()
 		return
 	}
-	if held.file.exists() {
-		b.setSpooling(held, false)
-		b.releaseBody(held)
+	if entry.file.exists() {
+		b.setSpooling(entry, false)
+		b.releaseBody(entry)
 		b.mutex.Unlock()
 		return
 	}
 	body.Retain()
 	b.mutex.Unlock()
-	b.writeSpoolFile(held, body, true)
+	b.writeSpoolFile(entry, body, true)
 }
 
 // releaseBody requires the mutex.
-func (b *backlog) releaseBody(held *heldSegment) {
-	b.chargeMemory(held, -1)
-	held.body.Release()
-	held.body = nil
-	b.chargeMemory(held, 1)
+func (b *backlog) releaseBody(entry *backlogSegment) {
+	b.chargeMemory(entry, -1)
+	entry.body.Release()
+	entry.body = nil
+	b.chargeMemory(entry, 1)
 }
 
-// writeSpoolFile stores body, the plaintext of held, and releases it. With freesMemory, the file becomes the only copy.
-func (b *backlog) writeSpoolFile(held *heldSegment, body *bufferpool.Buffer, freesMemory bool) {
+// writeSpoolFile stores body, the plaintext of entry, and releases it. With freesMemory, the file becomes the only copy.
+func (b *backlog) writeSpoolFile(entry *backlogSegment, body *bufferpool.Buffer, freesMemory bool) {
 	b.mutex.Lock()
-	plaintext := segment.Segment{Header: shiftHeader(held.Header, -held.timeShift), Body: body}
+	plaintext := segment.Segment{Header: shiftHeader(entry.Header, -entry.timeShift), Body: body}
 	b.mutex.Unlock()
 
-	plaintext.Sequence, plaintext.Watermark = encodePreviousChecksum(held.previousChecksum), uint64(held.sourceStart)
-	if held.isUnsynchronized {
+	plaintext.Sequence, plaintext.Watermark = encodePreviousChecksum(entry.previousChecksum), uint64(entry.sourceStart)
+	if entry.isUnsynchronized {
 		plaintext.Sequence |= unsynchronizedFlag
 	}
 	file, err := b.spool.writeSegment(plaintext)
 	b.mutex.Lock()
-	b.setSpooling(held, false)
-	isUsed := err == nil && held.state != stateSettled && !held.file.exists()
+	b.setSpooling(entry, false)
+	isUsed := err == nil && entry.state != stateSettled && !entry.file.exists()
 	if isUsed {
-		held.file = file
+		entry.file = file
 	}
 	if isUsed && freesMemory {
-		b.releaseBody(held)
+		b.releaseBody(entry)
 	}
 	b.mutex.Unlock()
 	if err != nil {
@@ -215,7 +215,7 @@ func (b *backlog) writeSpoolFile(held *heldSegment, body *bufferpool.Buffer, fre
 
 // A spool file belongs to no epoch, so its Sequence holds the CRC32C of the segment that it continues, plus
 // hasPreviousChecksum. After a restart that proves the join with the log. unsynchronizedFlag stores
-// heldSegment.isUnsynchronized.
+// backlogSegment.isUnsynchronized.
 const (
 	hasPreviousChecksum = math.MaxUint32 + 1
 	unsynchronizedFlag  = hasPreviousChecksum << 1

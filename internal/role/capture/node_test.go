@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -185,4 +186,10 @@ func (n *testNode) reconcileSession() {
 			stopPipeline()
 		}
 	}
+}
+
+// newIdlePipeline returns a pipeline that runs no goroutine, on a node without storage.
+func newIdlePipeline(env *node.Env, camera cluster.Camera) *pipeline {
+	shared := &services{env: env, config: Config{SegmentDuration: time.Second}, encoder: &encoder{}, dialSocket: dialMemory}
+	return newPipeline(shared, camera, newBacklog(camera.ID, nil, &shared.budget))
 }

@@ -57,9 +57,9 @@ func TestSpoolThatFailsInAShortOutageLosesNoVideo(t *testing.T) {
 		owner.setPartitioned(true)
 		time.Sleep(10500 * time.Millisecond)
 		var paths []string
-		owner.getPipeline(testCameraID).backlog.findSegment(0, func(held *heldSegment) bool {
-			if held.file.exists() && held.state == statePending {
-				paths = append(paths, held.file.path)
+		owner.getPipeline(testCameraID).backlog.findSegment(0, func(entry *backlogSegment) bool {
+			if entry.file.exists() && entry.state == statePending {
+				paths = append(paths, entry.file.path)
 			}
 			return false
 		})

@@ -92,7 +92,7 @@ func (c *testCluster) runTrial(candidate *testNode, reason cluster.MoveReason, t
 	for start := time.Now(); move.FirstKeyframe == 0 && time.Since(start) < timeout; {
 		time.Sleep(tickInterval)
 		if running := candidate.getPipeline(testCameraID); running != nil {
-			move.FirstKeyframe = running.streamingSince.load()
+			move.FirstKeyframe = running.reception.getStreamingSince()
 		}
 	}
 	move.ClosesFirst = move.FirstKeyframe == 0 && c.model.kind == singleSessionCamera

@@ -39,24 +39,24 @@ func (s *services) saveRunTime(ctx context.Context) {
 }
 
 // findOwnerlessStart returns when the camera's last writer stopped running, or zero if it still runs or that is unknown.
-func (p *pipeline) findOwnerlessStart() clock.Time {
-	latest, _ := p.camera.Load().GetLatestEpoch()
-	if latest.Owner != p.env.Config.Name {
-		writer, _ := p.control.GetNode(latest.Owner)
+func (o *gapObserver) findOwnerlessStart() clock.Time {
+	latest, _ := o.assignment.getCamera().GetLatestEpoch()
+	if latest.Owner != o.env.Config.Name {
+		writer, _ := o.control.GetNode(latest.Owner)
 		return writer.DownSince
 	}
-	if latest.OpenedAt < p.env.Clock.GetStartTime() {
-		return p.runTime.previousEnd
+	if latest.OpenedAt < o.env.Clock.GetStartTime() {
+		return o.runTime.previousEnd
 	}
 	return 0
 }
 
 // publishOwnerlessGap ends any earlier cause at start, if no node received the camera from then until this pipeline
 // started. The camera may have returned meanwhile. An ordinary failover is too short to count.
-func (p *pipeline) publishOwnerlessGap(start, logEnd clock.Time) {
-	if start != 0 && p.startedAt.Sub(max(start, logEnd)) > handoverTimeout {
-		p.publisher.Publish(newGapEvent(p.id, max(start, logEnd), cluster.Gap{
-			Cause: cluster.CauseCaptureFailover, Message: "no capture node was running for the camera", End: p.startedAt,
+func (o *gapObserver) publishOwnerlessGap(start, logEnd clock.Time) {
+	if start != 0 && o.assignment.startedAt.Sub(max(start, logEnd)) > handoverTimeout {
+		o.publisher.Publish(newGapEvent(o.assignment.id, max(start, logEnd), cluster.Gap{
+			Cause: cluster.CauseCaptureFailover, Message: "no capture node was running for the camera", End: o.assignment.startedAt,
 		}))
 	}
 }

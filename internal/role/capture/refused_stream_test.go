@@ -70,10 +70,10 @@ func TestOwnerKeepsTheSubstreamOfACameraThatHasServedBothStreams(t *testing.T) {
 		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
 		c.assignCamera("capture-0", "")
 		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the owner has both streams", owner.hasHadBothStreams.Load)
+		waitUntil(t, "the owner has both streams", owner.arbiter.hasHadBothStreams.Load)
 		proxy.refuseSessions()
 		proxy.waitPastFirstYield(t, 1)
-		require.False(t, owner.ownerYield.hasYielded())
+		require.False(t, owner.arbiter.ownerYield.hasYielded())
 	})
 }
 
@@ -84,9 +84,9 @@ func TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart(t *
 		c.assignCamera("capture-0", "")
 		owner := c.startRTSPPipeline("capture-0")
 		waitUntil(t, "the owner has yielded, or has been refused for 20 s", func() bool {
-			return owner.ownerYield.hasYielded() || proxy.refusedCount.Load() > int64(20*time.Second/redialInterval)
+			return owner.arbiter.ownerYield.hasYielded() || proxy.refusedCount.Load() > int64(20*time.Second/redialInterval)
 		})
-		knownbug.ExpectFailure(t, "one-stream-refused", func(t knownbug.T) { require.False(t, owner.ownerYield.hasYielded()) })
+		knownbug.ExpectFailure(t, "one-stream-refused", func(t knownbug.T) { require.False(t, owner.arbiter.ownerYield.hasYielded()) })
 	})
 }
 
@@ -96,10 +96,10 @@ func TestStandbyKeepsTheMainStreamOfACameraThatHasServedThreeSessions(t *testing
 		c.assignCamera("capture-0", "capture-1")
 		c.startRTSPPipeline("capture-0")
 		standby := c.startRTSPPipeline("capture-1")
-		waitUntil(t, "the camera serves three sessions", standby.hasHadThirdSession.Load)
+		waitUntil(t, "the camera serves three sessions", standby.arbiter.hasHadThirdSession.Load)
 		proxy.refuseSessions()
 		proxy.waitPastFirstYield(t, 2)
-		require.False(t, standby.mainStreamYield.hasYielded())
+		require.False(t, standby.arbiter.mainStreamYield.hasYielded())
 	})
 }
 
@@ -111,10 +111,10 @@ func TestStandbyThatYieldsItsMainStreamIsNotReportedLate(t *testing.T) {
 		c.startRTSPPipeline("capture-0")
 		standby := c.startRTSPPipeline("capture-1")
 		waitUntil(t, "the standby has yielded", func() bool {
-			return standby.mainStreamYield.hasYielded() && standby.getReceiveDelay(c.clock.Now()) > 2*cluster.MaxTimelyDelay
+			return standby.arbiter.mainStreamYield.hasYielded() && standby.reception.getReceiveDelay(c.clock.Now()) > 2*cluster.MaxTimelyDelay
 		})
-		require.Positive(t, standby.mainStreamYield.getRemainingTime())
+		require.Positive(t, standby.arbiter.mainStreamYield.getRemainingTime())
 		require.Zero(t, standby.getSessionReport(c.clock.Now()).ReceiveDelay)
-		waitUntil(t, "the standby has video again", func() bool { return standby.streamingSince.load() != 0 })
+		waitUntil(t, "the standby has video again", func() bool { return standby.reception.getStreamingSince() != 0 })
 	})
 }

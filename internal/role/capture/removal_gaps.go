@@ -29,9 +29,9 @@ func splitAtRemovals(camera *cluster.Camera, start clock.Time, gap cluster.Gap) 
 }
 
 // announceRemoval ends the open gap of a removed camera, and begins that of its removal.
-func (p *pipeline) announceRemoval(removedAt clock.Time) {
-	p.gaps.closeGap(removedAt)
-	if p.isOwner() {
-		p.publisher.Publish(newGapEvent(p.id, removedAt, cluster.Gap{Cause: cluster.CauseCameraRemoved}))
+func (o *gapObserver) announceRemoval(removedAt clock.Time) {
+	o.gaps.closeGap(removedAt)
+	if o.assignment.isOwner() {
+		o.publisher.Publish(newGapEvent(o.assignment.id, removedAt, cluster.Gap{Cause: cluster.CauseCameraRemoved}))
 	}
 }

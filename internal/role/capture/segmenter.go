@@ -37,7 +37,7 @@ type segmenter struct {
 	camera string
 	// maxDuration exceeds --segment-duration a little, so that a GOP of about that length is one segment.
 	maxDuration time.Duration
-	emit        func(*heldSegment) // called in order, with the mutex held
+	emit        func(*backlogSegment) // called in order, with the mutex locked
 
 	mutex      sync.Mutex
 	builder    segment.Builder
@@ -57,7 +57,7 @@ type segmenter struct {
 	gopDuration    time.Duration // of the last complete GOP, or zero
 }
 
-func newSegmenter(camera string, duration time.Duration, emit func(*heldSegment)) *segmenter {
+func newSegmenter(camera string, duration time.Duration, emit func(*backlogSegment)) *segmenter {
 	return &segmenter{
 		camera: camera, maxDuration: duration + duration/16, emit: emit, frameInterval: defaultFrameInterval,
 	}
@@ -191,15 +191,15 @@ func (s *segmenter) finishSegment(next join.Frame) {
 	}
 	end := cmp.Or(next.Latest, s.lastFrame.Latest.Add(s.frameInterval))
 	finished := s.builder.Finish(s.camera, clock.Interval{Start: s.start, End: end})
-	held := &heldSegment{
+	entry := &backlogSegment{
 		Header: finished.Header, session: s.session, previousChecksum: s.previousChecksum, frames: s.frames,
 		next: next, body: finished.Body, clockStepCount: s.clockStepCount,
 	}
 	var timeError time.Duration
-	for index, frame := range held.frames {
-		timeError = max(timeError, frame.Latest.Sub(held.getFrame(index).Earliest))
+	for index, frame := range entry.frames {
+		timeError = max(timeError, frame.Latest.Sub(entry.getFrame(index).Earliest))
 	}
-	held.SetTimeError(timeError)
-	s.emit(held)
+	entry.SetTimeError(timeError)
+	s.emit(entry)
 	s.start, s.frames, s.previousChecksum = end, nil, optionalChecksum{finished.CRC32C, true}
 }

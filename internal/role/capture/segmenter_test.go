@@ -17,10 +17,10 @@ func newTestFrame(session *rtspSession, index, gopLength int) receivedFrame {
 	return receivedFrame{Frame: frame, timeError: 100 * time.Millisecond, session: session}
 }
 
-func newTestSegmenter() (*segmenter, *[]*heldSegment) {
-	segments := new([]*heldSegment)
-	return newSegmenter(testCameraID, time.Second, func(held *heldSegment) {
-		*segments = append(*segments, held)
+func newTestSegmenter() (*segmenter, *[]*backlogSegment) {
+	segments := new([]*backlogSegment)
+	return newSegmenter(testCameraID, time.Second, func(entry *backlogSegment) {
+		*segments = append(*segments, entry)
 	}), segments
 }
 
@@ -31,9 +31,9 @@ func TestSegmentsEndAtKeyframesAndStayNearTheirDuration(t *testing.T) {
 		for index := range 1500 {
 			s.addFrame(newTestFrame(session, index, gopLength), 0)
 		}
-		for _, held := range (*segments)[10:] {
-			duration := held.End.Sub(held.Start)
-			require.True(t, held.FirstKeyframe == 0 || held.FirstKeyframe == held.Start, "GOP of %d frames", gopLength)
+		for _, entry := range (*segments)[10:] {
+			duration := entry.End.Sub(entry.Start)
+			require.True(t, entry.FirstKeyframe == 0 || entry.FirstKeyframe == entry.Start, "GOP of %d frames", gopLength)
 			require.True(t, time.Second/2 < duration && duration < 1100*time.Millisecond, "GOP of %d frames: %s", gopLength,
 				duration)
 		}
@@ -61,8 +61,8 @@ func TestOnlyALossOrANewSessionEndsContiguousVideo(t *testing.T) {
 	s.finishOpenSegment()
 
 	var isContiguous []bool
-	for index, held := range (*segments)[1:] {
-		isContiguous = append(isContiguous, held.continues((*segments)[index]))
+	for index, entry := range (*segments)[1:] {
+		isContiguous = append(isContiguous, entry.continues((*segments)[index]))
 	}
 	require.Equal(t, []bool{true, true, false, false}, isContiguous)
 	require.Equal(t, join.MinGap, (*segments)[3].Start.Sub((*segments)[2].End))

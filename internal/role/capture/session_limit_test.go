@@ -169,10 +169,12 @@ func TestCriticalCameraWithTwoSessionsInTotalGetsBothStreams(t *testing.T) {
 				c := limiter.startCluster(t, cluster.PriorityCritical)
 				c.assignCamera("capture-0", "capture-1")
 				owner, standby := c.startRTSPPipeline("capture-0"), c.startRTSPPipeline("capture-1")
-				hasMainStream := func() bool { return owner.streamingSince.load() != 0 || standby.streamingSince.load() != 0 }
+				hasMainStream := func() bool {
+					return owner.reception.getStreamingSince() != 0 || standby.reception.getStreamingSince() != 0
+				}
 				hasSubstream := func() bool {
 					return slices.ContainsFunc([]*pipeline{owner, standby}, func(p *pipeline) bool {
-						lane := p.lane.Load()
+						lane := p.sub.reception.getState().lane
 						return lane != nil && lane.HasKeyframe()
 					})
 				}
@@ -192,7 +194,7 @@ func TestOwnerYieldsTheLastSessionToItsMainStream(t *testing.T) {
 		c.assignCamera("capture-0", "")
 		owner := c.startRTSPPipeline("capture-0")
 		limiter.waitForRace()
-		require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 30*time.Second, tickInterval)
+		require.Eventually(t, func() bool { return owner.reception.getStreamingSince() != 0 }, 30*time.Second, tickInterval)
 	})
 }
 
@@ -202,15 +204,15 @@ func TestOwnerYieldsToItsMainStreamAfterAnotherClientHasTakenASession(t *testing
 		c := limiter.startCluster(t, cluster.PriorityNormal)
 		c.assignCamera("capture-0", "")
 		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the camera has served both streams", owner.hasHadBothStreams.Load)
+		waitUntil(t, "the camera has served both streams", owner.arbiter.hasHadBothStreams.Load)
 		limiter.mutex.Lock()
 		limiter.sessionCount++
 		limiter.mutex.Unlock()
 		mainClient, _ := limiter.clients.Load("main")
 		require.NoError(t, mainClient.(net.Conn).Close())
-		waitUntil(t, "the main stream has ended", func() bool { return owner.streamingSince.load() == 0 })
+		waitUntil(t, "the main stream has ended", func() bool { return owner.reception.getStreamingSince() == 0 })
 		knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
-			require.Eventually(t, func() bool { return owner.streamingSince.load() != 0 }, 8*time.Second, tickInterval)
+			require.Eventually(t, func() bool { return owner.reception.getStreamingSince() != 0 }, 8*time.Second, tickInterval)
 		})
 	})
 }
@@ -221,10 +223,10 @@ func TestStandbyYieldsToTheOwnersSubstreamAfterOtherClientsHaveTakenSessions(t *
 		c := limiter.startCluster(t, cluster.PriorityCritical)
 		c.assignCamera("capture-0", "capture-1")
 		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the owner has both streams", owner.hasHadBothStreams.Load)
+		waitUntil(t, "the owner has both streams", owner.arbiter.hasHadBothStreams.Load)
 		ownerClient, _ := limiter.clients.Load("sub")
 		standby := c.startRTSPPipeline("capture-1")
-		waitUntil(t, "the standby has both streams", standby.hasHadThirdSession.Load)
+		waitUntil(t, "the standby has both streams", standby.arbiter.hasHadThirdSession.Load)
 		standbyClient, _ := limiter.clients.Load("sub")
 		limiter.mutex.Lock()
 		limiter.sessionCount += 2
@@ -233,43 +235,39 @@ func TestStandbyYieldsToTheOwnersSubstreamAfterOtherClientsHaveTakenSessions(t *
 		require.NoError(t, standbyClient.(net.Conn).Close())
 		time.Sleep(yieldTestDuration)
 		knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
-			require.NoError(t, owner.getSubstreamFailure())
+			require.NoError(t, owner.sub.reception.getFailure())
 		})
 	})
 }
 
 func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
-	p := &pipeline{services: &services{env: nodetest.NewEnv(t, "standby", cluster.RoleCapture)}}
-	p.camera.Store(&cluster.Camera{Owner: "owner", Standby: "standby"})
-	p.substreamError.Store(new(io.EOF))
-	p.isRefused.Store(true)
-	p.hasReachedCamera.Store(true)
-	p.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true})
-	require.True(t, p.shouldPostponeSubstream())
-	p.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true, IsSubstreamRefused: true})
-	require.False(t, p.shouldPostponeSubstream(), "the standby's analysis would be the only one")
-	p.observeOwnerSubstream("owner", cluster.CameraStatus{})
-	require.False(t, p.shouldPostponeSubstream())
+	p := newIdlePipeline(nodetest.NewEnv(t, "standby", cluster.RoleCapture), cluster.Camera{Owner: "owner", Standby: "standby"})
+	p.sub.reception.setError(io.EOF)
+	p.reception.state.update(func(state *receptionState) { state.isRefused, state.hasReachedCamera = true, true })
+	p.arbiter.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true})
+	require.True(t, p.arbiter.shouldPostponeSubstream())
+	p.arbiter.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true, IsSubstreamRefused: true})
+	require.False(t, p.arbiter.shouldPostponeSubstream(), "the standby's analysis would be the only one")
+	p.arbiter.observeOwnerSubstream("owner", cluster.CameraStatus{})
+	require.False(t, p.arbiter.shouldPostponeSubstream())
 }
 
 func TestOnlyARefusalThatAnotherSessionExplainsIsReportedAsASessionLimit(t *testing.T) {
 	for name, test := range map[string]struct {
 		standby, subURL              string
-		substreamError               *error
+		substreamError               error
 		hasReachedCamera, isExpected bool
 	}{
 		"standby":              {standby: "standby", hasReachedCamera: true, isExpected: true},
 		"own substream":        {subURL: "rtsp://camera/sub", hasReachedCamera: true, isExpected: true},
-		"both streams refused": {subURL: "rtsp://camera/sub", substreamError: new(io.EOF), hasReachedCamera: true},
+		"both streams refused": {subURL: "rtsp://camera/sub", substreamError: io.EOF, hasReachedCamera: true},
 		"no other session":     {hasReachedCamera: true},
 		"connection refused":   {standby: "standby"},
 	} {
-		p := &pipeline{services: &services{env: nodetest.NewEnv(t, "owner", cluster.RoleCapture), encoder: &encoder{}}}
-		p.backlog = newBacklog(testCameraID, nil, &p.budget)
-		p.camera.Store(&cluster.Camera{Owner: "owner", Standby: test.standby, Spec: cluster.CameraSpec{SubURL: test.subURL}})
-		p.substreamError.Store(test.substreamError)
-		p.isRefused.Store(true)
-		p.hasReachedCamera.Store(test.hasReachedCamera)
+		p := newIdlePipeline(nodetest.NewEnv(t, "owner", cluster.RoleCapture),
+			cluster.Camera{Owner: "owner", Standby: test.standby, Spec: cluster.CameraSpec{SubURL: test.subURL}})
+		p.sub.reception.setError(test.substreamError)
+		p.reception.state.update(func(state *receptionState) { state.isRefused, state.hasReachedCamera = true, test.hasReachedCamera })
 		require.Equal(t, test.isExpected, p.getSessionReport(p.env.Clock.Now()).MayBeAtSessionLimit, name)
 	}
 }
@@ -279,24 +277,23 @@ func TestSessionThatWaitsForItsKeyframeIsNotRefused(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		source := startRTSPCamera(t, shortGOP, simulator.Behavior{})
 		env := nodetest.NewMemoryNetwork(t).NewEnv(t, "owner", cluster.RoleCapture)
-		p := &pipeline{services: &services{env: env, dialSocket: dialMemory}}
-		p.substreamError.Store(new(io.EOF))
-		p.isRefused.Store(true)
-		p.hasReachedCamera.Store(true)
-		require.True(t, p.lacksMainSession())
-		require.ErrorIs(t, p.getSubstreamFailure(), io.EOF)
+		p := newIdlePipeline(env, cluster.Camera{})
+		p.sub.reception.setError(io.EOF)
+		p.reception.state.update(func(state *receptionState) { state.isRefused, state.hasReachedCamera = true, true })
+		require.True(t, p.reception.lacksSession())
+		require.ErrorIs(t, p.sub.reception.getFailure(), io.EOF)
 
 		client := rtsp.NewClient(p.buildClientOptions(streamSource{url: source.MainURL}))
 		defer client.Close()
 		session, err := client.Dial(t.Context())
 		require.NoError(t, err)
-		p.mainClient.Store(client)
-		p.subClient.Store(client)
+		p.reception.state.update(func(state *receptionState) { state.client = client })
+		p.sub.reception.state.update(func(state *substreamState) { state.client = client })
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
 		defer group.Wait()
 		defer cancel()
 		group.Go(func() { _ = session.Run(ctx, func(media.Frame, cluster.GapCause) error { return nil }) })
-		waitUntil(t, "neither stream is refused", func() bool { return !p.lacksMainSession() && p.getSubstreamFailure() == nil })
+		waitUntil(t, "neither stream is refused", func() bool { return !p.reception.lacksSession() && p.sub.reception.getFailure() == nil })
 	})
 }

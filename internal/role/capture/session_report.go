@@ -11,10 +11,10 @@ import (
 func (s *supervisor) listSessionReports(pipelines []*pipeline, now clock.Time) (sessions []cluster.SessionReport) {
 	for _, p := range pipelines {
 		session := p.getSessionReport(now)
-		if p.isOwner() && p.gaps.getState().Cause == cluster.CauseAuthenticationFailed {
+		if p.assignment.isOwner() && p.observer.gaps.getState().Cause == cluster.CauseAuthenticationFailed {
 			session.ReceiveDelay = 0 // The camera answers, and a trial's logins could lock its account.
 		}
-		if p.isStandby() || p.isCandidate() || max(session.ReceiveDelay, session.StorageWait) > cluster.MaxTimelyDelay {
+		if p.assignment.isStandby() || p.assignment.isCandidate() || max(session.ReceiveDelay, session.StorageWait) > cluster.MaxTimelyDelay {
 			sessions = append(sessions, session)
 		}
 	}
@@ -27,42 +27,29 @@ func (s *supervisor) listSessionReports(pipelines []*pipeline, now clock.Time) (
 }
 
 func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
+	received := p.reception.getState()
+	progress := received.getProgress()
 	session := cluster.SessionReport{
-		Camera: p.id, ReceiveDelay: p.getReceiveDelay(now), StorageWait: p.getRecordNodeWait(now),
-		IsConnected: p.getProgress().IsConnected,
+		Camera: p.id, ReceiveDelay: p.reception.getReceiveDelay(now), StorageWait: p.local.getRecordNodeWait(now),
+		IsConnected: progress.IsConnected,
 	}
-	session.IsRefused = p.isRefused.Load() && !session.IsConnected
-	camera := p.camera.Load()
-	session.MayBeAtSessionLimit = p.lacksMainSession() &&
-		(camera.Standby != "" || camera.Spec.SubURL != "" && p.getSubstreamFailure() == nil)
-	session.IsSilent = p.gaps.getState().Cause == cluster.CauseCameraStalled ||
-		session.IsConnected && !p.getProgress().HasFrames()
-	if p.isMainStreamYielded(session) {
+	session.IsRefused = received.isRefused && !session.IsConnected
+	camera := p.assignment.getCamera()
+	session.MayBeAtSessionLimit = p.reception.lacksSession() &&
+		(camera.Standby != "" || camera.Spec.SubURL != "" && p.sub.reception.getFailure() == nil)
+	session.IsSilent = p.observer.gaps.getState().Cause == cluster.CauseCameraStalled ||
+		session.IsConnected && !progress.HasFrames()
+	if p.arbiter.isMainStreamYielded(session) {
 		session.ReceiveDelay = 0 // Control would replace this standby with one that starts the schedule again.
 	}
-	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(p.lastBackpressure.load()) < stallThreshold
-	if !p.isAssigned() {
+	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(received.lastBackpressure) < stallThreshold
+	if !p.assignment.isAssigned() {
 		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))
 	}
-	if !p.isSetupPending() {
-		session.FirstKeyframe = p.streamingSince.load()
+	if !p.encoder.isSetupPending(p.id) {
+		session.FirstKeyframe = received.streamingSince
 	}
 	return session
-}
-
-// isSetupPending reports whether the session's setup still waits for an encoder slot.
-func (p *pipeline) isSetupPending() bool {
-	p.encoder.mutex.Lock()
-	defer p.encoder.mutex.Unlock()
-	return p.encoder.pendingSetups[p.id] != nil
-}
-
-// getReceiveDelay returns SessionReport.ReceiveDelay.
-func (p *pipeline) getReceiveDelay(now clock.Time) time.Duration {
-	if delay, found := p.getProgress().GetReceiveDelay(p.env.Clock.GetReading().Monotonic); found {
-		return delay
-	}
-	return now.Sub(max(p.startedAt, p.lastArrival.load()))
 }
 
 // getImportWait returns for how long the importer has had frames to write, or zero.
@@ -71,4 +58,14 @@ func (b *backlog) getImportWait(now clock.Time) time.Duration {
 		return now.Sub(since)
 	}
 	return 0
+}
+
+// canReplaceStandby reports whether this node is the candidate and gains nothing by waiting. A former owner that
+// still writes cannot stand by for itself.
+func (p *pipeline) canReplaceStandby(now clock.Time) bool {
+	if !p.assignment.isCandidate() || p.local.isWriting() {
+		return false
+	}
+	age := now.Sub(p.assignment.startedAt)
+	return p.follower.hasOverlap() || age > maxKeyframeWait || age > stallThreshold && p.observer.gaps.getState().Cause != ""
 }

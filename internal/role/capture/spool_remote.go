@@ -14,7 +14,7 @@ import (
 )
 
 // errProcessStopping ends the wait for a remote segment. Its spool file must stay for the next process.
-var errProcessStopping = fmt.Errorf("the process is stopping: %w", errNotHeld)
+var errProcessStopping = fmt.Errorf("the process is stopping: %w", errNotInBacklog)
 
 // remoteSpool takes what exceeds the spool's quota while a camera's writer cannot seal its predecessor's epoch,
 // although other record nodes work. The local file then has an unencrypted header and a videolog.RemoteHandle

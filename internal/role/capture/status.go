@@ -58,22 +58,21 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	var longestWait time.Duration
 	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
-		if !owned.isOwner() {
+		if !owned.assignment.isOwner() {
 			if owned.canReplaceStandby(now) && len(report.ReadyStandbyCameras) < cluster.MaxReadyStandbyCameras {
 				report.ReadyStandbyCameras = append(report.ReadyStandbyCameras, owned.id)
 			}
 			continue
 		}
 		report.CameraCount++
-		wait := owned.getRecordNodeWait(now)
-		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, owned.lastAcknowledgement.load())
-		if wait > storageWaitThreshold && now.Sub(owned.lastAcknowledgement.load()) > storageWaitThreshold {
+		wait, log := owned.local.getRecordNodeWait(now), owned.local.getState()
+		longestWait, lastAcknowledgement = max(longestWait, wait), max(lastAcknowledgement, log.lastAcknowledgement)
+		if wait > storageWaitThreshold && now.Sub(log.lastAcknowledgement) > storageWaitThreshold {
 			report.UnacknowledgedCount++
 		}
-		if !owned.isSilent(now) {
+		if !owned.reception.isSilent(now) {
 			report.StreamingCount++
-			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.getStorageWait(now),
-				time.Duration(owned.recordingLag.Load()))
+			report.MaxRecordingLag = max(report.MaxRecordingLag, owned.local.getStorageWait(now), log.recordingLag)
 		}
 	}
 	if min(longestWait, now.Sub(lastAcknowledgement)) > nodeStallThreshold {
@@ -99,7 +98,7 @@ func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.Statu
 	now := s.env.Clock.Now()
 	statuses := make([]cluster.CameraStatus, 0, len(selected))
 	for _, running := range selected {
-		if running != nil && (running.isResponsible() || request.IncludeStandbys) {
+		if running != nil && (running.local.isResponsible() || request.IncludeStandbys) {
 			statuses = append(statuses, running.getStatus(now, request.IncludeStages))
 		}
 	}
@@ -108,90 +107,36 @@ func (s *supervisor) getCameraStatus(_ context.Context, request captureapi.Statu
 
 func (s *supervisor) listNextKeyframes(_ context.Context, id string) ([]cluster.NextKeyframe, error) {
 	s.mutex.Lock()
-	held := s.backlogs[id]
+	b := s.backlogs[id]
 	s.mutex.Unlock()
-	if held == nil {
+	if b == nil {
 		return nil, nil
 	}
-	return held.listNextKeyframes(0), nil
-}
-
-// isSilent is false under backpressure, where the silence is this node's own.
-func (p *pipeline) isSilent(now clock.Time) bool {
-	return now.Sub(p.lastArrival.load()) > silenceThreshold && p.backlog.hasCredit()
-}
-
-// getStorageWait returns how long the oldest finished segment has waited for this node's writer.
-func (p *pipeline) getStorageWait(now clock.Time) time.Duration {
-	if oldest := p.backlog.findSegment(0, hasState(statePending, stateWriting)); oldest != nil {
-		return now.Sub(oldest.finishedAt)
-	}
-	return 0
-}
-
-// getRecordNodeWait is getStorageWait since the takeover began. Before it, a node waits for another node's writer,
-// and control would mistake it for one that cannot store video.
-func (p *pipeline) getRecordNodeWait(now clock.Time) time.Duration {
-	if start := p.takeoverStart.load(); start != 0 {
-		return min(p.getStorageWait(now), max(now.Sub(start), 0))
-	}
-	return 0
-}
-
-// describeOpenGap also reports a session that receives bytes but no new frame, which its
-// watchdog ends only later.
-func (p *pipeline) describeOpenGap(now clock.Time) gapState {
-	gap, videoEnd := p.gaps.getState(), p.segmenter.getReceivedUntil()
-	silence := now.Sub(max(p.lastArrival.load(), p.lastBackpressure.load()))
-	writer := p.writer.Load()
-	isStalled := silence >= p.getStallTimeout() || writer != nil && p.isLogStalled(now) &&
-		writer.GetStatus().UnacknowledgedCount == 0
-	if gap.Cause != "" || videoEnd == 0 || !isStalled || !p.backlog.hasCredit() ||
-		p.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
-		return gap
-	}
-	message := "the camera sends no new, complete frame"
-	if p.getProgress().IsHoldingFrames() {
-		message = "the camera paused or discarded frames: its video is held until a keyframe shows which"
-	}
-	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: message}, since: videoEnd}
-}
-
-// getStallTimeout extends stallThreshold for a camera with a low frame rate.
-func (p *pipeline) getStallTimeout() time.Duration {
-	return max(stallThreshold, rtsp.ComputeSilenceTimeout(time.Duration(p.frameInterval.Load())))
-}
-
-// isLogStalled reports whether the session had nothing to append to the log for getStallTimeout. Its
-// frames are older than a predecessor's, or a stall has only just ended.
-func (p *pipeline) isLogStalled(now clock.Time) bool {
-	logEnd := p.acknowledgedUntil.load()
-	return p.streamingSince.load() < logEnd.Add(overdueMargin) &&
-		now.Sub(max(logEnd, p.lastAcknowledgement.load())) >= p.getStallTimeout() && p.getStorageWait(now) == 0
+	return b.listNextKeyframes(0), nil
 }
 
 func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraStatus {
-	gap, wait := p.describeOpenGap(now), p.getStorageWait(now)
+	gap, wait := p.observer.describeOpenGap(now), p.local.getStorageWait(now)
+	log, received := p.local.getState(), p.reception.getState()
+	progress := received.getProgress()
 	status := cluster.CameraStatus{
 		Camera: p.id, State: cluster.CameraRecording, Cause: gap.Cause, Message: gap.Message, Since: gap.since,
-		AcknowledgedUntil: p.acknowledgedUntil.load(), ReceivedUntil: p.segmenter.getReceivedUntil(),
-		RecordingLag: max(wait, time.Duration(p.recordingLag.Load())), LastAcknowledgement: p.lastAcknowledgement.load(),
+		AcknowledgedUntil: log.acknowledgedUntil, ReceivedUntil: p.reception.segmenter.getReceivedUntil(),
+		RecordingLag: max(wait, log.recordingLag), LastAcknowledgement: log.lastAcknowledgement,
+		ContiguousSince: log.contiguousSince, TimeError: log.timeError, HasPendingCredentials: p.dialer.hasPendingCredentials(),
 	}
-	status.IsGapTentative = gap.Cause != "" && p.gaps.getState().Cause == "" &&
-		!p.getProgress().HasDiscardedUntil(p.env.Clock.GetReading().Monotonic.Add(-stallThreshold))
-	status.ContiguousSince = p.contiguousSince.load() // after AcknowledgedUntil, which is stored last
-	status.TimeError, status.HasPendingCredentials = time.Duration(p.timeError.Load()), p.hasPendingCredentials()
-	progress := p.getProgress()
-	isSuperseded := status.ContiguousSince == clock.MaxTime && status.AcknowledgedUntil < p.writerWatermark.load()
-	status.IsProvisional = status.AcknowledgedUntil != 0 && (status.AcknowledgedUntil == p.provisionalEnd.load() || isSuperseded)
-	status.UnheldIntervals, status.IsRefusedByCamera = p.listUnheldIntervals(), p.isRefusedByCamera()
+	status.IsGapTentative = gap.Cause != "" && p.observer.gaps.getState().Cause == "" &&
+		!progress.HasDiscardedUntil(p.env.Clock.GetReading().Monotonic.Add(-stallThreshold))
+	isSuperseded := status.ContiguousSince == clock.MaxTime && status.AcknowledgedUntil < p.follower.getState().watermark
+	status.IsProvisional = status.AcknowledgedUntil != 0 && (status.AcknowledgedUntil == log.provisionalEnd || isSuperseded)
+	status.UnheldIntervals, status.IsRefusedByCamera = p.listDiscardedIntervals(), received.isRefusedByCamera()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
-	if writer := p.writer.Load(); writer != nil && wait > 0 {
-		status.WaitsForUplink = writer.GetStatus().WaitsForUplink
+	if log.writer != nil && wait > 0 {
+		status.WaitsForUplink = log.writer.GetStatus().WaitsForUplink
 	}
 	status.Warnings = append(listClockWarnings(progress.ClockHealth), progress.Defects.ListWarnings()...)
-	status.MeasuredMbps, _ = p.contract.getState()
-	switch since := p.streamingSince.load(); {
+	status.MeasuredMbps, _ = p.intake.contract.getState()
+	switch since := received.streamingSince; {
 	case gap.Cause != "":
 		status.State, status.MeasuredMbps = cluster.CameraOffline, 0
 	case wait > storageWaitThreshold:
@@ -199,11 +144,11 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 	case since == 0 || status.AcknowledgedUntil <= since:
 		status.State = cluster.CameraConnecting
 	}
-	if lane := p.lane.Load(); lane != nil {
-		status.Analysis = lane.GetStatus()
-		if err := p.substreamError.Load(); err != nil {
-			status.Analysis.Healthy, status.Analysis.Message = false, fmt.Sprint("sub_url: ", *err)
-			status.IsSubstreamRefused = rtsp.IsRefusal(p.getSubstreamFailure())
+	if sub := p.sub.reception.getState(); sub.lane != nil {
+		status.Analysis = sub.lane.GetStatus()
+		if sub.err != nil {
+			status.Analysis.Healthy, status.Analysis.Message = false, fmt.Sprint("sub_url: ", sub.err)
+			status.IsSubstreamRefused = rtsp.IsRefusal(p.sub.reception.getFailure())
 		}
 	}
 	if includeStages {
@@ -234,7 +179,7 @@ func (p *pipeline) describeStages(now clock.Time) []cluster.StageStatus {
 	if oldest := p.backlog.findSegment(0, hasState(statePending)); oldest != nil {
 		waiting.QueueDepth, waiting.Wait = p.backlog.countSegments(statePending), now.Sub(oldest.finishedAt)
 	}
-	if writer := p.writer.Load(); writer != nil {
+	if writer := p.local.getState().writer; writer != nil {
 		status := writer.GetStatus()
 		writing.InFlight, writing.Wait = status.UnacknowledgedCount, status.Wait
 	}

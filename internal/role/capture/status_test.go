@@ -87,7 +87,7 @@ func TestCameraWithAFrameEveryFiveSecondsIsNotOffline(t *testing.T) {
 			frame := c.model.buildFrame(frameIdentity{Index: uint32(c.getFrameIndex())}, 0)
 			frame.Time = c.clock.Now()
 			received := receivedFrame{Frame: frame, session: session, usualInterval: 5 * time.Second}
-			require.NoError(t, running.receiveFrame(t.Context(), received, ""))
+			require.NoError(t, running.main.receiveFrame(t.Context(), received, ""))
 			time.Sleep(received.usualInterval)
 			require.Empty(t, owner.getTestStatus().Cause)
 		}

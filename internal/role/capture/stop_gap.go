@@ -7,10 +7,10 @@ import (
 
 // recordFinalBackpressure runs when the pipeline has ended. If a full spool kept it from reading the camera after its last
 // frame, no later frame closes that gap, and the next writer knows only that it took over.
-func (p *pipeline) recordFinalBackpressure() {
-	gap, videoEnd, blockedUntil := p.backpressureGap.Load(), p.segmenter.getReceivedUntil(), p.lastBackpressure.load()
-	if gap != nil && gap.Cause == cluster.CauseStorageUnavailable && blockedUntil.Sub(videoEnd) > cameraBufferDuration {
-		p.gaps.addFinalGap(cluster.Gap{Cause: gap.Cause, Message: gap.Message, End: blockedUntil, Node: p.env.Config.Name}, videoEnd)
+func (o *gapObserver) recordFinalBackpressure() {
+	gap, videoEnd, blockedUntil := o.backpressureGap, o.reception.segmenter.getReceivedUntil(), o.reception.getState().lastBackpressure
+	if gap.Cause == cluster.CauseStorageUnavailable && blockedUntil.Sub(videoEnd) > cameraBufferDuration {
+		o.gaps.addFinalGap(cluster.Gap{Cause: gap.Cause, Message: gap.Message, End: blockedUntil, Node: o.env.Config.Name}, videoEnd)
 	}
 }
 
@@ -19,12 +19,12 @@ func (p *pipeline) recordFinalBackpressure() {
 func (s *services) publishDroppedVideo(b *backlog) {
 	var dropped []clock.Interval
 	var videoEnd clock.Time
-	b.findSegment(0, func(held *heldSegment) bool {
-		mayHaveCopy := held.file.exists() || len(held.writes) > 0 || held.isRing || held.isAfterFence || held.isRedundant
-		if held.state == stateOffered && !mayHaveCopy && !held.isUnsynchronized {
-			dropped = append(dropped, held.Interval())
+	b.findSegment(0, func(entry *backlogSegment) bool {
+		mayHaveCopy := entry.file.exists() || len(entry.writes) > 0 || entry.isRing || entry.isAfterFence || entry.isRedundant
+		if entry.state == stateOffered && !mayHaveCopy && !entry.isUnsynchronized {
+			dropped = append(dropped, entry.Interval())
 		}
-		videoEnd = max(videoEnd, held.End)
+		videoEnd = max(videoEnd, entry.End)
 		return false
 	})
 	name := s.env.Config.Name

@@ -98,9 +98,9 @@ func TestOrderlyStopKeepsTheFramesThatAreHeldAfterAPause(t *testing.T) {
 		c.assignCamera("owner", "")
 		p := c.startRTSPPipeline("owner")
 		hasVideoAfterPause := func() bool {
-			return resumedAt.load() != 0 && p.segmenter.getReceivedUntil() > resumedAt.load().Add(-proxyPauseDuration/2)
+			return resumedAt.load() != 0 && p.reception.segmenter.getReceivedUntil() > resumedAt.load().Add(-proxyPauseDuration/2)
 		}
-		waitUntil(t, "the camera has resumed", func() bool { return p.getProgress().IsHoldingFrames() || hasVideoAfterPause() })
+		waitUntil(t, "the camera has resumed", func() bool { return p.reception.getProgress().IsHoldingFrames() || hasVideoAfterPause() })
 
 		cameras := &supervisor{services: &services{control: soleNodeControl{}}, pipelines: map[string]*pipeline{testCameraID: p}}
 		waitUntil(t, "the node may stop", func() bool { return !cameras.shouldDelayStop() })

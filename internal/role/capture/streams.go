@@ -1,14 +1,10 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -62,8 +58,8 @@ func (t *streamTask) setSource(ctx context.Context, source streamSource) {
 
 // superviseStreams keeps the sessions and the analysis lane in line with the camera's spec.
 func (p *pipeline) superviseStreams(ctx context.Context) {
-	main, sub := streamTask{run: p.runMainStream}, streamTask{run: p.runSubstream}
-	verifier := streamTask{run: p.verifyCredentials}
+	main, sub := streamTask{run: p.main.run}, streamTask{run: p.sub.run}
+	verifier := streamTask{run: p.dialer.verifyCredentials}
 	defer verifier.setSource(ctx, streamSource{})
 	defer main.setSource(ctx, streamSource{})
 	defer sub.setSource(ctx, streamSource{})
@@ -71,18 +67,18 @@ func (p *pipeline) superviseStreams(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-p.specChanged:
+		case <-p.assignment.specChanged:
 		}
-		camera := p.camera.Load()
+		camera := p.assignment.getCamera()
 		source := streamSource{url: camera.Spec.MainURL, tlsFingerprint: camera.Spec.TLSFingerprint}
 		if source != main.source {
 			verifier.setSource(ctx, streamSource{})
 			main.setSource(ctx, streamSource{})
-			p.useConfiguredCredentials()
+			p.dialer.useConfiguredCredentials()
 		}
-		p.sourceStart.store(camera.GetSourceStart())
+		p.intake.sourceStart.store(camera.GetSourceStart())
 		main.setSource(ctx, source)
-		verifier.setSource(ctx, streamSource{source.url, source.tlsFingerprint, p.getConfiguredCredentials()})
+		verifier.setSource(ctx, streamSource{source.url, source.tlsFingerprint, p.dialer.getConfiguredCredentials()})
 		source.url = camera.Spec.SubURL
 		if source.url == "" {
 			source = streamSource{}
@@ -90,63 +86,13 @@ func (p *pipeline) superviseStreams(ctx context.Context) {
 		if source != sub.source {
 			sub.setSource(ctx, streamSource{})
 			if source.url != "" {
-				p.lane.Store(p.dispatcher.OpenLane(*camera))
+				p.sub.reception.setLane(p.dispatcher.OpenLane(*camera))
 			}
 			sub.setSource(ctx, source)
-		} else if lane := p.lane.Load(); lane != nil {
+		} else if lane := p.sub.reception.getState().lane; lane != nil {
 			lane.Update(*camera)
 		}
 	}
-}
-
-// runSubstream feeds the lane, and closes it at the end.
-func (p *pipeline) runSubstream(ctx context.Context, source streamSource) {
-	lane := p.lane.Load()
-	defer lane.Close()
-	defer p.lane.Store(nil)
-	options := p.buildClientOptions(source)
-	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
-	options.CameraClock, options.IsWatched = &p.cameraClock, p.subFeed.HasViewers
-	options.CoreCount = max(int(p.env.Config.Cores), 1)
-	options.OnDiscard = lane.CountDiscardedFrame
-	client := rtsp.NewClient(options)
-	defer client.Close()
-	p.subClient.Store(client)
-	p.hasHadBothStreams.Store(false)
-	p.hasHadThirdSession.Store(false)
-	var repeats repeatFilter
-	repeatAttempts(ctx, func() {
-		if p.shouldPostponeSubstream() {
-			return
-		}
-		session, err := p.dialCamera(ctx, client)
-		if err == nil {
-			p.substreamStart.store(p.env.Clock.Now())
-			var firstArrival clock.Time
-			err = session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
-				p.gate.waitIfOverdue()
-				p.substreamError.Store(nil)
-				firstArrival = cmp.Or(firstArrival, p.env.Clock.Now())
-				p.observeConcurrentSessions(firstArrival)
-				if err := p.checkSubstreamYield(); err != nil {
-					return err
-				}
-				if repeats.acceptFrame(frame, p.env.Clock.Now()) {
-					lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
-					lane.SetMainParameters(p.mainFeed.GetParameters())
-					lane.Offer(frame)
-					if lossBefore != "" && frame.Keyframe {
-						p.subFeed.MarkGap()
-					}
-					p.subFeed.Offer(frame)
-				} else if !repeats.isRepeated {
-					lane.CountDiscardedFrame()
-				}
-				return nil
-			})
-		}
-		p.substreamError.Store(&err)
-	})
 }
 
 // repeatAttempts calls attempt until ctx ends, about redialInterval apart at the most frequent.

@@ -29,7 +29,7 @@ func TestPlannedMoveWaitsForSubstreamKeyframe(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		move := c.runTrial(nodes[1], cluster.MoveDrain, time.Minute)
 		c.moveCamera("capture-1", "", move)
-		nodes[1].getPipeline(testCameraID).lane.Store(lane)
+		nodes[1].getPipeline(testCameraID).sub.reception.setLane(lane)
 		time.Sleep(9 * time.Second)
 		require.NotNil(t, nodes[0].getPipeline(testCameraID))
 		lane.Offer(media.Frame{Keyframe: true})

@@ -41,12 +41,10 @@ func startSubstream(t *testing.T, network *nodetest.MemoryNetwork, name string, 
 		NodeName: name, Clock: env.Clock, Client: env.Client, Server: env.Server,
 	}, control, events)
 	t.Cleanup(dispatcher.Close)
-	p := &pipeline{services: &services{env: env, dialSocket: dialMemory}, id: camera.ID}
-	p.segmenter, p.backlog = newSegmenter(camera.ID, time.Second, nil), newBacklog(camera.ID, nil, &p.budget)
-	p.camera.Store(&camera)
-	p.useConfiguredCredentials()
-	p.lane.Store(dispatcher.OpenLane(camera))
-	task := streamTask{run: p.runSubstream}
+	p := newIdlePipeline(env, camera)
+	p.dialer.useConfiguredCredentials()
+	p.sub.reception.setLane(dispatcher.OpenLane(camera))
+	task := streamTask{run: p.sub.run}
 	task.setSource(t.Context(), streamSource{url: camera.Spec.SubURL})
 	t.Cleanup(task.stop)
 	return p
@@ -59,7 +57,7 @@ func TestStandbyYieldsTheOnlySubstreamSessionToTheOwner(t *testing.T) {
 			SubURL: source.SubURL, Detector: cluster.DetectorSynthetic,
 		}}
 		standby := startSubstream(t, network, "standby", camera)
-		waitUntil(t, "the standby has the session", standby.lane.Load().HasKeyframe)
+		waitUntil(t, "the standby has the session", standby.sub.reception.getState().lane.HasKeyframe)
 		owner := startSubstream(t, network, "owner", camera)
 		captureapi.GetCameraStatus.Handle(owner.env.Server, rpc.FromCapture,
 			(&supervisor{services: owner.services, pipelines: map[string]*pipeline{testCameraID: owner}}).getCameraStatus)
@@ -67,7 +65,7 @@ func TestStandbyYieldsTheOnlySubstreamSessionToTheOwner(t *testing.T) {
 		monitor := writerMonitor{services: standby.services}
 		waitUntil(t, "the owner has the session", func() bool {
 			monitor.pollWriter("owner", map[string]*pipeline{testCameraID: standby})
-			return owner.lane.Load().HasKeyframe()
+			return owner.sub.reception.getState().lane.HasKeyframe()
 		})
 	})
 }
@@ -96,14 +94,13 @@ func TestStandbyOpensNoSessionOfEitherStreamDuringAYield(t *testing.T) {
 		standby := startSubstream(t, network, "standby", cluster.Camera{ID: testCameraID, Owner: "owner", Standby: "standby",
 			Spec: cluster.CameraSpec{SubURL: source.SubURL, Detector: cluster.DetectorSynthetic}})
 		start := time.Now()
-		standby.substreamYield.setOwnerRefused(true)
+		standby.arbiter.substreamYield.setOwnerRefused(true)
 		waitUntil(t, "the standby yields", func() bool {
-			err := standby.substreamError.Load()
-			return err != nil && errors.Is(*err, errSubstreamYielded)
+			return errors.Is(standby.sub.reception.getState().err, errSubstreamYielded)
 		})
 		client := rtsp.NewClient(standby.buildClientOptions(streamSource{url: source.MainURL}))
 		defer client.Close()
-		session, err := standby.dialCamera(t.Context(), client)
+		session, err := standby.dialer.dialCamera(t.Context(), client)
 		require.NoError(t, err)
 		session.Close()
 		require.GreaterOrEqual(t, time.Since(start), 2*yieldDuration, "the wait before the yield, and the yield")

@@ -79,7 +79,7 @@ func (s *supervisor) run(ctx context.Context) {
 // shouldDelayStop is true while frames wait for a keyframe, or another node can take a remaining camera.
 func (s *supervisor) shouldDelayStop() bool {
 	pipelines := s.listPipelines()
-	return slices.ContainsFunc(pipelines, func(p *pipeline) bool { return p.getProgress().IsHoldingFrames() }) ||
+	return slices.ContainsFunc(pipelines, func(p *pipeline) bool { return p.reception.getProgress().IsHoldingFrames() }) ||
 		len(pipelines) > 0 && s.control.HasSuccessor()
 }
 
@@ -122,12 +122,7 @@ func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	s.pauses.recordTick(now)
 	s.adoptClusterTime(pipelines)
 	for _, running := range pipelines {
-		running.segmenter.finishOverdueSegment(now)
-		running.observeReceiveDelay(now)
-		running.spoolDuringOutage(now)
-		if running.shouldReleaseSession(now) {
-			running.stop()
-		}
+		running.handleTick(now)
 	}
 	s.mutex.Lock()
 	maps.DeleteFunc(s.backlogs, func(id string, b *backlog) bool {
@@ -146,17 +141,17 @@ func (s *supervisor) reconcileCamera(id string) {
 		running.update(camera)
 	case running != nil && found:
 		running.stop()
-		running.announceRemoval(camera.RemovedAt)
+		running.observer.announceRemoval(camera.RemovedAt)
 	case running != nil:
 		running.leaveView()
 	case isAdmitted && isAssignedTo(&camera, s.env.Config.Name) && !s.isStopping.Load():
-		held := s.backlogs[id]
-		if held == nil {
-			held = newBacklog(id, s.spool, &s.budget)
+		b := s.backlogs[id]
+		if b == nil {
+			b = newBacklog(id, s.spool, &s.budget)
 		}
-		started := startPipeline(s.services, camera, held, s.finished)
+		started := startPipeline(s.services, camera, b, s.finished)
 		s.mutex.Lock()
-		s.pipelines[id], s.backlogs[id] = started, held
+		s.pipelines[id], s.backlogs[id] = started, b
 		s.mutex.Unlock()
 	}
 }
@@ -165,7 +160,7 @@ func (s *supervisor) removePipeline(finished *pipeline) {
 	s.mutex.Lock()
 	delete(s.pipelines, finished.id)
 	s.mutex.Unlock()
-	finished.offerUntil(math.MaxUint64)
+	s.importer.offerUntil(finished.backlog, math.MaxUint64)
 }
 
 func (s *supervisor) getPipeline(id string) *pipeline {

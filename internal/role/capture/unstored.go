@@ -9,10 +9,10 @@ import (
 func (s *supervisor) listUnstoredVideo(ids []string) (statuses []cluster.CameraStatus) {
 	for _, id := range ids {
 		s.mutex.Lock()
-		running, held := s.pipelines[id], s.backlogs[id]
+		running, b := s.pipelines[id], s.backlogs[id]
 		s.mutex.Unlock()
-		if held != nil {
-			statuses = append(statuses, cluster.CameraStatus{Camera: id, UnstoredIntervals: held.listUnstoredIntervals(running)})
+		if b != nil {
+			statuses = append(statuses, cluster.CameraStatus{Camera: id, UnstoredIntervals: b.listUnstoredIntervals(running)})
 		}
 	}
 	return statuses
@@ -20,18 +20,19 @@ func (s *supervisor) listUnstoredVideo(ids []string) (statuses []cluster.CameraS
 
 // listUnstoredIntervals returns the times of the video that b may still add to the log. running is its pipeline, or nil.
 func (b *backlog) listUnstoredIntervals(running *pipeline) (intervals []clock.Interval) {
-	isStandingBy := running != nil && running.isAssigned() && !running.isResponsible()
+	isStandingBy := running != nil && running.assignment.isAssigned() && !running.local.isResponsible()
 	var end clock.Time
-	b.findSegment(0, func(held *heldSegment) bool {
-		isRing := isStandingBy && held.isRing
-		isCopy := held.isRedundant || isRing && held.state == statePending
-		if end = held.End; held.state != stateSettled && (!isCopy || isRing && running.writerProgress.Load().hasMissed(held)) {
-			intervals = append(intervals, held.Interval())
+	b.findSegment(0, func(entry *backlogSegment) bool {
+		isRing := isStandingBy && entry.isRing
+		isCopy := entry.isRedundant || isRing && entry.state == statePending
+		if end = entry.End; entry.state != stateSettled && (!isCopy || isRing && running.follower.getState().progress.hasMissed(entry)) {
+			intervals = append(intervals, entry.Interval())
 		}
 		return false
 	})
 	// The session of a former owner can be behind its successor's.
-	if running != nil && end != 0 && running.wasOwner.Load() && !running.isAssigned() && running.streamingSince.load() != 0 {
+	if running != nil && end != 0 && running.assignment.getHistory().wasOwner && !running.assignment.isAssigned() &&
+		running.reception.isStreaming() {
 		intervals = append(intervals, clock.Interval{Start: end, End: clock.MaxTime})
 	}
 	return clock.MergeIntervals(intervals)

@@ -31,7 +31,7 @@ func TestFormerOwnerReportsItsVideoUntilItIsImported(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		unstoredTime := c.clock.Now()
 		hasUnstoredTime := func(n *testNode) bool {
-			return slices.ContainsFunc(n.listUnstoredIntervals(), func(held clock.Interval) bool { return held.Contains(unstoredTime) })
+			return slices.ContainsFunc(n.listUnstoredIntervals(), func(interval clock.Interval) bool { return interval.Contains(unstoredTime) })
 		}
 		time.Sleep(10 * time.Second)
 		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerFailing})

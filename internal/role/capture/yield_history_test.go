@@ -29,8 +29,8 @@ func runUntilYield(shouldYield func() bool) bool {
 // receiveSubstream models the frames of the substream session that began at firstArrival, and reports whether p yielded it.
 func receiveSubstream(p *pipeline, firstArrival clock.Time) bool {
 	return runUntilYield(func() bool {
-		p.observeConcurrentSessions(firstArrival)
-		return p.checkSubstreamYield() != nil
+		p.arbiter.observeConcurrentSessions(firstArrival)
+		return p.arbiter.checkSubstreamYield() != nil
 	})
 }
 
@@ -60,7 +60,7 @@ func startCriticalCamera(t *testing.T) (owner, standby *testNode) {
 
 func refuseSubstreams(owner, standby *testNode) {
 	owner.isSubstreamRefused.Store(true)
-	standby.getPipeline(testCameraID).substreamError.Store(new(io.EOF))
+	standby.getPipeline(testCameraID).sub.reception.setError(io.EOF)
 }
 
 func TestStandbyYieldsAMainSessionThatNeverRanBesideASubstream(t *testing.T) {
@@ -70,9 +70,9 @@ func TestStandbyYieldsAMainSessionThatNeverRanBesideASubstream(t *testing.T) {
 		require.False(t, receiveSubstream(standby, owner.cluster.clock.Now()))
 
 		refuseSubstreams(owner, node)
-		require.False(t, runUntilYield(standby.shouldYieldMainStream), "this session has been one of three")
+		require.False(t, runUntilYield(standby.arbiter.shouldYieldMainStream), "this session has been one of three")
 		node.mustReconnect.Store(true)
-		require.True(t, runUntilYield(standby.shouldYieldMainStream), "this one has not, as after a reboot of the camera")
+		require.True(t, runUntilYield(standby.arbiter.shouldYieldMainStream), "this one has not, as after a reboot of the camera")
 	})
 }
 
@@ -80,7 +80,7 @@ func TestStandbyKeepsTheMainStreamOfACameraThatRefusesItsSubstreamFromTheStart(t
 	clocktest.Run(t, func(t *testing.T) {
 		owner, standby := startCriticalCamera(t)
 		refuseSubstreams(owner, standby)
-		hasYielded := runUntilYield(standby.getPipeline(testCameraID).shouldYieldMainStream)
+		hasYielded := runUntilYield(standby.getPipeline(testCameraID).arbiter.shouldYieldMainStream)
 		knownbug.ExpectFailure(t, "one-stream-refused", func(t knownbug.T) { require.False(t, hasYielded) })
 	})
 }

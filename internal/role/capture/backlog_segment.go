@@ -15,13 +15,13 @@ import (
 // maxRecordedWrites bounds the attempts to store one segment that are remembered.
 const maxRecordedWrites = 8
 
-type heldState int
+type segmentState int
 
 const (
-	statePending heldState = iota // waits for this node's writer, or in a standby's ring
-	stateWriting                  // in the window of this node's writer
-	stateOffered                  // the log may lack it, so the importer checks
-	stateSettled                  // stored or given up; only its description remains, as proof for joins
+	statePending segmentState = iota // waits for this node's writer, or in a standby's ring
+	stateWriting                     // in the window of this node's writer
+	stateOffered                     // the log may lack it, so the importer checks
+	stateSettled                     // stored or given up; only its description remains, as proof for joins
 )
 
 type optionalChecksum struct {
@@ -35,8 +35,8 @@ type rtspSession struct {
 	lowerBoundGain atomic.Int64
 }
 
-// heldSegment is a segment as its session delivered it. What is written of it is a storedPart.
-type heldSegment struct {
+// backlogSegment is a segment as its session delivered it. What is written of it is a storedPart.
+type backlogSegment struct {
 	segment.Header
 	session *rtspSession
 	serial  uint64 // increases along the backlog
@@ -67,7 +67,7 @@ type heldSegment struct {
 	isEncodingDeferred atomic.Bool
 
 	// backlog.mutex guards these.
-	state      heldState
+	state      segmentState
 	isEncoded  bool
 	isSpooling bool
 	body       *bufferpool.Buffer // nil while only the spool or the writer has it
@@ -80,7 +80,7 @@ type heldSegment struct {
 	isRedundant bool
 }
 
-// storedPart is an attempt to store frames[from:to] of a heldSegment as one segment of the log.
+// storedPart is an attempt to store frames[from:to] of a backlogSegment as one segment of the log.
 type storedPart struct {
 	clock.Interval
 	checksum       uint32
@@ -88,19 +88,19 @@ type storedPart struct {
 	isAcknowledged bool
 }
 
-func (h *heldSegment) continues(previous *heldSegment) bool {
-	return h.session == previous.session && h.Start == previous.End
+func (e *backlogSegment) continues(previous *backlogSegment) bool {
+	return e.session == previous.session && e.Start == previous.End
 }
 
 // getFrame returns frames[index] with the session's current lower bound.
-func (h *heldSegment) getFrame(index int) join.Frame {
-	frame := h.frames[index]
-	frame.Earliest = min(frame.Earliest+clock.Time(h.session.lowerBoundGain.Load()), frame.Latest)
+func (e *backlogSegment) getFrame(index int) join.Frame {
+	frame := e.frames[index]
+	frame.Earliest = min(frame.Earliest+clock.Time(e.session.lowerBoundGain.Load()), frame.Latest)
 	return frame
 }
 
-func (h *heldSegment) isWritable() bool {
-	return h.isEncoded && (h.state == statePending || h.state == stateOffered)
+func (e *backlogSegment) isWritable() bool {
+	return e.isEncoded && (e.state == statePending || e.state == stateOffered)
 }
 
 // logEdge is the start or the end of a gap, with the CRC32C of the stored segment that is next to it.
@@ -114,10 +114,10 @@ func (p storedPart) isAt(edge logEdge, boundary clock.Time) bool {
 	return boundary == edge.time && (p.isAcknowledged || edge.checksum == optionalChecksum{p.checksum, true})
 }
 
-// heldRun is a snapshot of contiguous segments of a backlog.
-type heldRun struct {
+// backlogRun is a snapshot of contiguous segments of a backlog.
+type backlogRun struct {
 	join.Run
-	segments []*heldSegment
+	segments []*backlogSegment
 	offsets  []int // of each segment's first frame in Frames, followed by len(Frames)
 	// isGrowing is true if the session may deliver the next frame, or a segment still waits for the encoder.
 	isGrowing bool
@@ -130,15 +130,15 @@ type heldRun struct {
 }
 
 // getRun returns the run that contains first. Its writable part is the longest one around first.
-func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
+func (b *backlog) getRun(first *backlogSegment) (backlogRun, bool) {
 	if first.isRecovered(b) && !b.describeRecovered() {
-		return heldRun{}, false
+		return backlogRun{}, false
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	index, found := b.findSerial(first.serial)
 	if !found || !first.isWritable() {
-		return heldRun{}, false
+		return backlogRun{}, false
 	}
 	start, end := index, index+1
 	for start > 0 && b.segments[start].continues(b.segments[start-1]) {
@@ -147,11 +147,11 @@ func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
 	for end < len(b.segments) && b.segments[end].continues(b.segments[end-1]) {
 		end++
 	}
-	run := heldRun{segments: slices.Clone(b.segments[start:end])}
-	for _, held := range run.segments {
+	run := backlogRun{segments: slices.Clone(b.segments[start:end])}
+	for _, entry := range run.segments {
 		run.offsets = append(run.offsets, len(run.Frames))
-		for index := range held.frames {
-			run.Frames = append(run.Frames, held.getFrame(index))
+		for index := range entry.frames {
+			run.Frames = append(run.Frames, entry.getFrame(index))
 		}
 	}
 	run.offsets, run.End = append(run.offsets, len(run.Frames)), b.segments[end-1].End
@@ -168,27 +168,27 @@ func (b *backlog) getRun(first *heldSegment) (heldRun, bool) {
 	return run, true
 }
 
-func (h *heldSegment) isRecovered(b *backlog) bool { return h.serial <= b.recoveredCount }
+func (e *backlogSegment) isRecovered(b *backlog) bool { return e.serial <= b.recoveredCount }
 
 // locateOwnEdge returns the index in run.Frames of the frame after edge, if this node has written the stored
 // segment at edge from run's session. isStart selects the start of a gap.
-func (b *backlog) locateOwnEdge(run heldRun, edge logEdge, isStart bool) join.KnownIndex {
+func (b *backlog) locateOwnEdge(run backlogRun, edge logEdge, isStart bool) join.KnownIndex {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	first := run.segments[0]
-	for _, held := range slices.Backward(b.segments) {
-		for _, part := range held.writes {
+	for _, entry := range slices.Backward(b.segments) {
+		for _, part := range entry.writes {
 			boundary, index := part.Start, part.from
 			if isStart {
 				boundary, index = part.End, part.to
 			}
-			if held.session != first.session || !part.isAt(edge, boundary) {
+			if entry.session != first.session || !part.isAt(edge, boundary) {
 				continue
 			}
-			switch position := slices.Index(run.segments, held); {
+			switch position := slices.Index(run.segments, entry); {
 			case position >= 0:
 				index += run.offsets[position]
-			case held.serial < first.serial:
+			case entry.serial < first.serial:
 				index = -1
 			default:
 				index = len(run.Frames) + 1
@@ -200,7 +200,7 @@ func (b *backlog) locateOwnEdge(run heldRun, edge logEdge, isStart bool) join.Kn
 }
 
 // findSegment returns the position in r.segments of the frame with the given index.
-func (r heldRun) findSegment(index int) int {
+func (r backlogRun) findSegment(index int) int {
 	position, found := slices.BinarySearch(r.offsets, index)
 	if !found {
 		position--
@@ -210,15 +210,15 @@ func (r heldRun) findSegment(index int) int {
 
 // buildPart returns the segment that stores frames[part.from:part.to] in part.Interval. It consumes body, and
 // returns that same buffer if no frame is dropped or moved.
-func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times join.TimeMap) (segment.Segment, error) {
+func (e *backlogSegment) buildPart(body *bufferpool.Buffer, part storedPart, times join.TimeMap) (segment.Segment, error) {
 	var timeError time.Duration
-	isUnchanged := part.to-part.from == len(h.frames) && h.timeShift == 0
+	isUnchanged := part.to-part.from == len(e.frames) && e.timeShift == 0
 	for index := part.from; index < part.to; index++ {
-		frame := h.getFrame(index)
+		frame := e.getFrame(index)
 		mapped := times.MapTime(frame.Latest)
 		timeError, isUnchanged = max(timeError, mapped.Sub(frame.Earliest)), isUnchanged && mapped == frame.Latest
 	}
-	result := segment.Segment{Header: h.Header, Body: body}
+	result := segment.Segment{Header: e.Header, Body: body}
 	if !isUnchanged {
 		defer body.Release()
 		frames, err := segment.ParseFrames(body.Bytes)
@@ -227,19 +227,19 @@ func (h *heldSegment) buildPart(body *bufferpool.Buffer, part storedPart, times 
 		}
 		var builder segment.Builder
 		for _, frame := range frames[part.from:part.to] {
-			frame.Time = frame.Time.Add(h.timeShift)
+			frame.Time = frame.Time.Add(e.timeShift)
 			presentation := times.MapPresentationTime(frame.Time.Add(frame.PresentationOffset))
 			frame.Time = times.MapTime(frame.Time)
 			frame.PresentationOffset = presentation.Sub(frame.Time)
 			builder.AddFrame(frame)
 		}
-		result = builder.Finish(h.Camera, part.Interval)
+		result = builder.Finish(e.Camera, part.Interval)
 	}
 	result.Start, result.End = part.Start, part.End
 	result.SetTimeError(timeError)
-	result.Provenance.SourceStart = h.sourceStart
-	if p := &result.Provenance; part.to == len(h.frames) && h.next.KeyframeHash != 0 {
-		p.NextHash, p.NextEarliest, p.NextLatest = h.next.KeyframeHash, h.next.Earliest, h.next.Latest
+	result.Provenance.SourceStart = e.sourceStart
+	if p := &result.Provenance; part.to == len(e.frames) && e.next.KeyframeHash != 0 {
+		p.NextHash, p.NextEarliest, p.NextLatest = e.next.KeyframeHash, e.next.Earliest, e.next.Latest
 	}
 	return result, nil
 }

@@ -1,0 +1,110 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/livefeed"
+	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
+)
+
+// substreamReception is the state of the substream's session and lane. Only substream changes it.
+type substreamReception struct {
+	clock *clock.Clock
+	state guarded[substreamState]
+}
+
+type substreamState struct {
+	lane         *analysis.Lane // nil without a substream
+	client       *rtsp.Client
+	sessionStart clock.Time
+	err          error // of the last attempt, until the next frame
+}
+
+func (r *substreamReception) getState() substreamState { return r.state.load() }
+
+func (r *substreamReception) setLane(lane *analysis.Lane) {
+	r.state.update(func(state *substreamState) { state.lane = lane })
+}
+
+func (r *substreamReception) setError(err error) {
+	r.state.update(func(state *substreamState) { state.err = err })
+}
+
+// getFailure returns the error of the last attempt, or nil if a later session has outlasted an immediate close.
+func (r *substreamReception) getFailure() error {
+	state := r.getState()
+	if state.err == nil || state.client != nil && state.client.GetProgress().IsConnected &&
+		r.clock.Now().Sub(state.sessionStart) > redialInterval/2 {
+		return nil
+	}
+	return state.err
+}
+
+// substream receives a camera's substream, for its lane and its live view.
+type substream struct {
+	*services
+	reception *substreamReception
+	dialer    *dialer
+	arbiter   *sessionArbiter
+	mainFeed  *livefeed.Feed
+	feed      livefeed.Feed
+}
+
+// run feeds the lane, and closes it at the end.
+func (s *substream) run(ctx context.Context, source streamSource) {
+	lane := s.reception.getState().lane
+	defer lane.Close()
+	defer s.reception.setLane(nil)
+	options := s.buildClientOptions(source)
+	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
+	options.CameraClock, options.IsWatched = &s.dialer.cameraClock, s.feed.HasViewers
+	options.CoreCount = max(int(s.env.Config.Cores), 1)
+	options.OnDiscard = lane.CountDiscardedFrame
+	client := rtsp.NewClient(options)
+	defer client.Close()
+	s.reception.state.update(func(state *substreamState) { state.client = client })
+	s.arbiter.resetConcurrentSessions()
+	var repeats repeatFilter
+	repeatAttempts(ctx, func() {
+		if !s.arbiter.shouldPostponeSubstream() {
+			s.reception.setError(s.runSession(ctx, client, lane, &repeats))
+		}
+	})
+}
+
+func (s *substream) runSession(ctx context.Context, client *rtsp.Client, lane *analysis.Lane, repeats *repeatFilter) error {
+	session, err := s.dialer.dialCamera(ctx, client)
+	if err != nil {
+		return err
+	}
+	sessionStart := s.env.Clock.Now()
+	s.reception.state.update(func(state *substreamState) { state.sessionStart = sessionStart })
+	var firstArrival clock.Time
+	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
+		s.gate.waitIfOverdue()
+		s.reception.setError(nil)
+		firstArrival = cmp.Or(firstArrival, s.env.Clock.Now())
+		s.arbiter.observeConcurrentSessions(firstArrival)
+		if err := s.arbiter.checkSubstreamYield(); err != nil {
+			return err
+		}
+		if repeats.acceptFrame(frame, s.env.Clock.Now()) {
+			lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
+			lane.SetMainParameters(s.mainFeed.GetParameters())
+			lane.Offer(frame)
+			if lossBefore != "" && frame.Keyframe {
+				s.feed.MarkGap()
+			}
+			s.feed.Offer(frame)
+		} else if !repeats.isRepeated {
+			lane.CountDiscardedFrame()
+		}
+		return nil
+	})
+}
