@@ -6,9 +6,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 )
 
-// MaxReadyStandbyCameras bounds CaptureReport.ReadyStandbyCameras.
-const MaxReadyStandbyCameras = 64
-
 // CaptureReport is a capture node's progress.
 type CaptureReport struct {
 	StartedAt   clock.Time `cbor:"StartedAt"` // of the process
@@ -24,9 +21,6 @@ type CaptureReport struct {
 	MaxRecordingLag      time.Duration `cbor:"MaxRecordingLag"`
 	IngestBytesPerSecond float64       `cbor:"IngestBytesPerSecond"`
 	SpoolBytes           int64         `cbor:"SpoolBytes"`
-	// ReadyStandbyCameras are up to MaxReadyStandbyCameras cameras of which this node, their Candidate, can become the
-	// standby. Only a leader of the previous release reads it.
-	ReadyStandbyCameras []string `cbor:"ReadyStandbyCameras,omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string `cbor:"SlowRecordNodes"`
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.

@@ -63,7 +63,6 @@ type controlClient interface {
 	GetCamera(id string) (cluster.Camera, bool)
 	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
 	GetNode(name string) (cluster.Node, bool)
-	FetchNodes(ctx context.Context) ([]cluster.Node, error)
 	HasSuccessor() bool
 	GetSlowMachine() string
 	IsDiskSpaceShort() bool
@@ -96,8 +95,6 @@ type services struct {
 	budget     memoryBudget
 	counters   *counters
 	runTime    runTimeFile
-	// canStoreTimeError is false during an upgrade from a version that cannot read a segment's time error.
-	canStoreTimeError atomic.Bool
 	// clusterTimeAdopted is closed once all video in the backlogs is dated by the cluster clock. None is stored before.
 	clusterTimeAdopted chan struct{}
 	// dialSocket, unless nil, replaces TCP for the connections to cameras.
@@ -155,7 +152,6 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	workers.Go(func() { shared.encoder.run(workerContext) })
 	workers.Go(func() { shared.spool.run(workerContext) })
 	workers.Go(func() { shared.saveRunTime(workerContext) })
-	workers.Go(func() { shared.waitForFormatSupport(workerContext) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)
 	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, cameras.listNextKeyframes)

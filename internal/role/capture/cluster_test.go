@@ -36,8 +36,6 @@ type testCluster struct {
 	origin  clock.Time // of frame 0
 	model   cameraModel
 	seed    uint64
-	// isUpgrading makes the nodes that start next write no time errors.
-	isUpgrading bool
 	// initialSkew, unless zero, makes the nodes that start next unsynchronized, with a clock that is ahead by it.
 	initialSkew     time.Duration
 	sessionCount    atomic.Int32

@@ -10,7 +10,6 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 func (c *testCluster) hasGapEvent(cause cluster.GapCause, start time.Duration) bool {
@@ -412,23 +411,6 @@ func TestStandbyFillsTheGapsOfItsWriterAndExplainsItsOwn(t *testing.T) {
 		require.Equal(t, 1, summary.gapCount)
 		require.Zero(t, c.countLostFrames(summary, nodes))
 		require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 6*time.Second))
-	})
-}
-
-func TestDrainDuringAnUpgradeIsProvedWithAssumedTimeErrors(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c := startTestCluster(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
-		c.isUpgrading = true
-		for _, name := range c.listCaptureNames()[:2] {
-			c.startCapture(name)
-			c.assignCamera(name, "")
-			time.Sleep(10 * time.Second)
-		}
-		c.requireEveryFrame(c.getFrameIndex() - 50)
-		c.segmentEvents.Range(func(_, header any) bool {
-			require.Zero(t, header.(segment.Header).TimeErrorMillis)
-			return true
-		})
 	})
 }
 

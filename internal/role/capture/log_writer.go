@@ -165,7 +165,7 @@ func (w *logWriter) fitRun(ctx context.Context, run backlogRun) (join.Placement,
 			cancel()
 		}
 	})
-	// The predecessor is the only source of the next keyframe if it or the record node is of an earlier release.
+	// The predecessor is the only source of the next keyframe if the record node has restarted or has a repaired copy.
 	gap.Next = run.leftNext
 	if progress := w.follower.getState().progress; progress != nil && gap.Next.KeyframeHash == 0 {
 		gap.Next = findNextKeyframe(progress.nextKeyframes, run.leftEdge)
@@ -267,9 +267,6 @@ func (s *services) buildSegment(b *backlog, entry *backlogSegment, part *storedP
 			b.discardSegment(entry, err)
 		}
 		return built, err
-	}
-	if !s.canStoreTimeError.Load() {
-		built.TimeErrorMillis = 0
 	}
 	part.checksum = built.CRC32C
 	return built, nil

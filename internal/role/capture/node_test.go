@@ -55,7 +55,6 @@ func (c *testCluster) startCaptureWithSpool(name string, spoolDisk vfs.FS) *test
 		encoder:  newEncoder(2, env.Config.Scheduler, env.Work),
 		spool:    newSpool(spoolDisk, "spool", 1<<30, env.Cipher, env.Logger),
 	}
-	shared.canStoreTimeError.Store(!c.isUpgrading)
 	shared.importer = newImporter(shared)
 	recovered, err := recoverBacklogs(shared.spool, &shared.budget)
 	require.NoError(c.t, err)

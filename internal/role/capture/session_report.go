@@ -59,13 +59,3 @@ func (b *backlog) getImportWait(now clock.Time) time.Duration {
 	}
 	return 0
 }
-
-// canReplaceStandby reports whether this node is the candidate and gains nothing by waiting. A former owner that
-// still writes cannot stand by for itself.
-func (p *pipeline) canReplaceStandby(now clock.Time) bool {
-	if !p.assignment.isCandidate() || p.local.isWriting() {
-		return false
-	}
-	age := now.Sub(p.assignment.startedAt)
-	return p.follower.hasOverlap() || age > maxKeyframeWait || age > stallThreshold && p.observer.gaps.getState().Cause != ""
-}

@@ -59,9 +59,6 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	var lastAcknowledgement clock.Time
 	for _, owned := range pipelines {
 		if !owned.assignment.isOwner() {
-			if owned.canReplaceStandby(now) && len(report.ReadyStandbyCameras) < cluster.MaxReadyStandbyCameras {
-				report.ReadyStandbyCameras = append(report.ReadyStandbyCameras, owned.id)
-			}
 			continue
 		}
 		report.CameraCount++

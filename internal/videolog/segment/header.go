@@ -58,7 +58,7 @@ type Header struct {
 	// Encrypted is true when the body has passed through Cipher.Encrypt.
 	Encrypted bool `cbor:"Encrypted"`
 	// TimeErrorMillis bounds how much earlier than its stored time each frame was captured. It is zero in a
-	// segment that was written while some node had a cluster.FormatVersion of 0.
+	// stored header of version 1.
 	TimeErrorMillis uint32 `cbor:"TimeErrorMillis,omitempty"`
 }
 
