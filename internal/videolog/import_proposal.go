@@ -49,8 +49,7 @@ func (s *Sender) startProposal(cameraID string, number uint32, seal cluster.Seal
 	return nil
 }
 
-// markProposed returns nil once a write quorum has the mark, or all members have answered. A
-// member of an earlier release takes no mark, and reports only its own copies.
+// markProposed returns nil once a write quorum has the mark.
 func (s *Sender) markProposed(camera string, epoch cluster.Epoch, seal cluster.Seal) error {
 	request := protocol.Request{
 		Kind: protocol.KindGetFence, Camera: camera, Epoch: epoch.Number, ImportMark: protocol.MarkProposed,
@@ -58,11 +57,7 @@ func (s *Sender) markProposed(camera string, epoch cluster.Epoch, seal cluster.S
 	}
 	members := protocol.ListMembers(s.control, epoch)
 	var marked []string
-	var answerCount int
 	s.reader.queryNodes(s.ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
-		if received.Status != protocol.StatusUnavailable && received.Status != protocol.StatusFailed {
-			answerCount++
-		}
 		if received.HasImportMark {
 			if marked = append(marked, received.node); epoch.HasWriteQuorum(marked) {
 				return 0
@@ -70,7 +65,7 @@ func (s *Sender) markProposed(camera string, epoch cluster.Epoch, seal cluster.S
 		}
 		return requiredAnswerTimeout
 	})
-	if !epoch.HasWriteQuorum(marked) && answerCount < len(members) {
+	if !epoch.HasWriteQuorum(marked) {
 		return fmt.Errorf("only %d of the record nodes %q took the mark of import epoch %d: %w", len(marked), members, epoch.Number,
 			ErrUnavailable)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/videologtest"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -34,7 +33,7 @@ func (c *testCluster) storeLossyEpoch(firstSecond, count int) {
 }
 
 func TestEpochWithMoreRunsThanOneReplyIsListed(t *testing.T) {
-	const count = protocol.MaxListedRuns + 10_000
+	const count = 210_000
 	runCluster(t, 2, func(t *testing.T, c *testCluster) {
 		c.storeLossyEpoch(0, count)
 		c.storeLossyEpoch(2*count, 10)

@@ -105,6 +105,9 @@ func (s *Sender) GetStatus() (status SenderStatus) {
 // SetSlowMachine calls protocol.Sender.SetSlowMachine.
 func (s *Sender) SetSlowMachine(machine string) { s.runCore(func() { s.core.SetSlowMachine(machine) }) }
 
+// SetShortOfCPU calls protocol.Sender.SetShortOfCPU.
+func (s *Sender) SetShortOfCPU(isShort bool) { s.runCore(func() { s.core.SetShortOfCPU(isShort) }) }
+
 // Close stops the sender. It first waits up to 2 s for the seals of closed writers to be committed.
 func (s *Sender) Close() {
 	for deadline := time.Now().Add(closeTimeout); s.ctx.Err() == nil &&

@@ -97,7 +97,13 @@ func (p *Peer) RecordSuccess(queuedAt time.Duration) {
 
 // GraylistIfSlow reports whether this call has graylisted the peer.
 func (p *Peer) GraylistIfSlow() bool {
-	if age := p.GetOldestAge(); p.isGraylisted || age <= p.group.limits.MinSlowAge || age <= p.GetSlowAge() {
+	age := p.GetOldestAge()
+	return !p.isGraylisted && age > p.group.limits.MinSlowAge && age > p.GetSlowAge() && p.Graylist()
+}
+
+// Graylist is GraylistIfSlow for a peer that is known to have failed, however slow the others are.
+func (p *Peer) Graylist() bool {
+	if p.isGraylisted {
 		return false
 	}
 	now := p.group.getNow()

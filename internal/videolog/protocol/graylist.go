@@ -14,11 +14,17 @@ const (
 	minSaturationWait  = 100 * time.Millisecond
 	saturationLifetime = time.Second
 	probePauseFactor   = 10
+	silentDelay        = time.Minute
+	// minSlowAgeWithoutCPU replaces writeLimits.MinSlowAge while this node is short of CPU.
+	minSlowAgeWithoutCPU = 1500 * time.Millisecond
 )
 
 // detectSaturation notes whether half of the connections wait for their sockets although they complete writes.
 // This node's uplink is then the bottleneck, and a third copy would delay every other segment.
 func (s *Sender) detectSaturation() {
+	if s.isShortOfCPU {
+		return
+	}
 	now, blockedCount := s.runtime.GetUptime(), 0
 	for _, c := range s.connections {
 		if c.unsentBytes > 0 && c.health.GetLastSuccessTime() > max(c.unsentSince+minSaturationWait, now-saturationLifetime) {
@@ -45,10 +51,22 @@ func (s *Sender) graylistSlowConnections() {
 	}
 	for _, c := range s.connections {
 		isLimitedByUplink := s.IsSaturated() && c.unsentBytes > 0 && c.health.HasRecentSuccess()
-		if c.isReachable() && !isLimitedByUplink && c.health.GraylistIfSlow() {
+		if !c.isReachable() || isLimitedByUplink || s.isShortOfCPU && c.health.GetOldestAge() <= minSlowAgeWithoutCPU {
+			continue
+		}
+		if c.isSilent() && c.health.Graylist() || c.health.GraylistIfSlow() {
 			s.counters.Graylistings++
 		}
 	}
+}
+
+// estimateDelay returns how long a write is expected to take. A graylisted node that is silent has probably lost power,
+// so no write waits for it, although its requests may be younger than those of the nodes that answer.
+func (c *connection) estimateDelay() time.Duration {
+	if c.health.IsGraylisted() && c.isSilent() {
+		return silentDelay
+	}
+	return c.health.EstimateDelay()
 }
 
 // SetSlowMachine makes the record nodes of machine the last choice, and stops their probes. "" selects none. A record
@@ -63,6 +81,13 @@ func (m *member) isOnSlowMachine() bool {
 // otherwise keep the link of a slow machine full.
 func (c *connection) isProbeDue() bool {
 	pause := min(probePauseFactor*c.health.GetLastLatency(), writeLimits.MaxSlowAge)
+	if c.sender.isShortOfCPU {
+		pause = writeLimits.MaxSlowAge
+	}
 	return c.inFlightBytes == 0 && c.health.IsProbeDue() &&
 		c.sender.runtime.GetUptime() >= c.health.GetLastSuccessTime()+pause
 }
+
+// SetShortOfCPU says whether this node lacks the CPU for optional work. Its own delays then make healthy peers look slow
+// and its uplink full. So it sends no hedge, forwards nothing, graylists later and rarely probes.
+func (s *Sender) SetShortOfCPU(isShort bool) { s.isShortOfCPU = isShort }

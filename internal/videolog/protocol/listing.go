@@ -60,7 +60,6 @@ func (l *Listing) AddResponse(node string, response Response) {
 	}
 	l.pendingCount--
 	l.lastDeletion = l.lastDeletion.Merge(response.LastDeletion)
-	l.addRuns(response.Runs)
 	l.addRuns(response.PackedRuns)
 	l.addHeaders(node, response.Headers)
 }

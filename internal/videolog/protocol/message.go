@@ -133,7 +133,7 @@ type Request struct {
 	Interval clock.Interval `cbor:"8,keyasint,omitzero"`
 	Limit    int            `cbor:"9,keyasint,omitzero"`
 	Source   string         `cbor:"10,keyasint,omitzero"`
-	// RunLimit lets KindList end its answer, at Response.ListedUntil, after that many runs in Interval.
+	// RunLimit makes KindList end its answer, at Response.ListedUntil, after that many runs in Interval.
 	RunLimit int `cbor:"11,keyasint,omitzero"`
 	// Digest is that of an encrypted Segment. Without it, the replica decrypts the body to verify it.
 	Digest segment.Digest `cbor:"12,keyasint,omitempty"`
@@ -166,7 +166,7 @@ type Response struct {
 	Uptime       time.Duration `cbor:"7,keyasint,omitzero"`
 	Runs         []segment.Run `cbor:"8,keyasint,omitzero"`
 	LastDeletion LastDeletion  `cbor:"9,keyasint,omitzero"`
-	// Key 10 is reserved: the previous release sends a duration in it.
+	// Key 10 is reserved.
 	// Committed is a watermark that too few members may know: an owner's, whose Watermark is the
 	// acknowledged prefix, or the highest that readers have given a replica.
 	Committed Watermark `cbor:"11,keyasint,omitzero"`
@@ -179,7 +179,7 @@ type Response struct {
 	ListedUntil clock.Time `cbor:"14,keyasint,omitzero"`
 	// OldestEvictable is that of the segment.EvictionRequiredError with which a write failed, or zero.
 	OldestEvictable clock.Time `cbor:"15,keyasint,omitzero"`
-	// PackedRuns replaces Runs in the answer to a request with a RunLimit.
+	// PackedRuns answers KindList. Runs has the copied spans in the answer to KindGetFence.
 	PackedRuns PackedRuns `cbor:"16,keyasint,omitzero"`
 	// ImportFloor is non-zero if imports may write from the end of the owner's log up to that time.
 	ImportFloor clock.Time `cbor:"17,keyasint,omitzero"`

@@ -133,18 +133,21 @@ func (w *Writer) admitCopy(e *entry, m *member) bool {
 	for _, write := range e.writes {
 		if !write.isDurable {
 			longestWait = max(longestWait, s.runtime.GetUptime()-write.queuedAt, write.member.connection.health.GetOldestAge())
+			if delay := write.member.connection.estimateDelay(); delay == silentDelay {
+				longestWait = max(longestWait, delay)
+			}
 		}
 	}
 	viableCount, timelyCount := e.collectDomains((*write).isViable).getCount(),
 		e.collectDomains((*write).isTimely).getCount()
 	switch {
-	case timelyCount >= copyCount || graylist.ScaleBySlowFactor(candidate.health.EstimateDelay()) > longestWait:
+	case timelyCount >= copyCount || graylist.ScaleBySlowFactor(candidate.estimateDelay()) > longestWait:
 		return false
 	case w.isBackground() && longestWait <= writeLimits.MaxSlowAge:
 		return false
 	case viableCount < copyCount && (!candidate.health.IsGraylisted() || longestWait > writeLimits.MaxSlowAge):
 		return true // leaving a graylisted node is exempt from the budget
-	case s.config.DisableHedging || s.hedgeTokens < 1 || candidate.health.IsGraylisted():
+	case s.config.DisableHedging || s.isShortOfCPU || s.hedgeTokens < 1 || candidate.health.IsGraylisted():
 		return false
 	}
 	s.hedgeTokens--
@@ -163,7 +166,7 @@ func (w *Writer) selectMember(e *entry) (selected *member) {
 		case !m.connection.health.IsGraylisted() && !m.isOnSlowMachine() && now >= m.failedAt+m.backoff:
 			return m
 		case selected == nil ||
-			m.backoff+m.connection.health.EstimateDelay() < selected.backoff+selected.connection.health.EstimateDelay():
+			m.backoff+m.connection.estimateDelay() < selected.backoff+selected.connection.estimateDelay():
 			selected = m
 		}
 	}

@@ -8,6 +8,7 @@ import (
 // reachabilityCheck precedes a recovery's first fence. One fence stops the epoch's writer, which may be
 // healthy, so a successor in a partial partition must send none unless it can seal and record.
 type reachabilityCheck struct {
+	startedAt      time.Duration
 	reachableNodes []string
 	nextQueries    map[string]time.Duration // by node
 	pendingQueries map[string]bool          // by node
@@ -28,10 +29,16 @@ func (r *recovery) canComplete() bool {
 func (r *recovery) queryReachability() {
 	runtime := r.sender.runtime
 	for _, node := range slices.Concat(ListMembers(runtime, r.epoch), r.successor.Nodeset) {
-		if r.pendingQueries[node] || runtime.GetUptime() < r.nextQueries[node] || slices.Contains(r.reachableNodes, node) {
+		if slices.Contains(r.reachableNodes, node) {
 			continue
 		}
-		r.sender.getConnection(node) // ListConnections then reports the node if it stays silent
+		// ListConnections then reports the node if it stays silent. A node that answers in time costs no further connection.
+		if runtime.GetUptime()-r.startedAt >= hedgeDelay {
+			r.sender.getConnection(node)
+		}
+		if r.pendingQueries[node] || runtime.GetUptime() < r.nextQueries[node] {
+			continue
+		}
 		r.pendingQueries[node] = true
 		runtime.Call(node, Request{Kind: KindGetFence, Camera: r.camera, Epoch: r.epoch.Number}, func(response Response) {
 			r.pendingQueries[node], r.nextQueries[node] = false, runtime.GetUptime()+retryInterval

@@ -40,6 +40,7 @@ type recoveryMember struct {
 
 func newRecovery(job *sealer) *recovery {
 	r := &recovery{sealer: job, copies: map[uint64]*tailCopy{}}
+	r.startedAt = job.sender.runtime.GetUptime()
 	r.nextQueries, r.pendingQueries = map[string]time.Duration{}, map[string]bool{}
 	for _, node := range job.epoch.Nodeset {
 		r.members = append(r.members, &recoveryMember{node: node})
@@ -167,9 +168,9 @@ func getReplicationLevel(epoch cluster.Epoch, members []string) replicationLevel
 	return levelOneMachine
 }
 
-// evaluateTails proposes the seal once it is decided and a write quorum holds each of its segments. If the members
-// that answer within lastMemberTimeout contain none, their level suffices and repair adds the missing copy. It
-// starts copies only if mayCopy is set, because an outstanding answer often shows the second copy.
+// evaluateTails proposes the seal once it is decided and a write quorum has held each of its segments. If the
+// members that answer within lastMemberTimeout contain none, their level suffices and repair adds the missing copy.
+// It starts copies only if mayCopy is set, because an outstanding answer often shows the second copy.
 func (r *recovery) evaluateTails(mayCopy bool) {
 	if r.roundCount == 0 || !r.hasQuorum(listNodes(r.tails)) {
 		return
@@ -189,7 +190,7 @@ func (r *recovery) evaluateTails(mayCopy bool) {
 	for sequence := decision.tailStart; sequence <= decision.seal.LastSequence; sequence++ {
 		// Only a committed segment can lack a holder here, and repair restores its copies.
 		if holders := r.listHolders(sequence); len(holders) > 0 && getReplicationLevel(r.epoch, holders) < requiredLevel {
-			isReplicated = false
+			isReplicated = isReplicated && mayCopy && sequence <= decision.committedSequence
 			if mayCopy {
 				r.copySegment(sequence, holders, requiredLevel)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -155,11 +156,12 @@ func (r *Replica) getCamera(id string) *replicaCamera {
 	return state
 }
 
-// prepareEpoch returns the state of an epoch for an update. A new epoch evicts the oldest ones.
+// prepareEpoch returns the state of an epoch for an update. A new epoch evicts the oldest by count, because
+// numbers jump at each election.
 func (c *replicaCamera) prepareEpoch(number uint32) replicaEpoch {
 	epoch, found := c.epochs[number]
-	if !found {
-		maps.DeleteFunc(c.epochs, func(other uint32, _ replicaEpoch) bool { return other+retainedEpochCount <= number })
+	if !found && len(c.epochs) >= retainedEpochCount {
+		delete(c.epochs, slices.Min(slices.Collect(maps.Keys(c.epochs))))
 	}
 	return epoch
 }

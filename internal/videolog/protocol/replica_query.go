@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -16,8 +15,6 @@ import (
 const (
 	MaxListedHeaders = 10_000
 	maxPageRuns      = 10_000
-	// MaxListedRuns applies to the first release's readers, which set no RunLimit and cannot continue a listing.
-	MaxListedRuns = 200_000
 )
 
 var allTime = clock.Interval{End: clock.MaxTime}
@@ -136,25 +133,16 @@ func (r *Replica) readStoredWatermark(ctx context.Context, request Request) (Wat
 
 func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 	response := Response{Status: StatusOK}
-	runLimit := MaxListedRuns
-	if request.RunLimit > 0 {
-		runLimit = min(request.RunLimit, maxPageRuns) + 1 // with the nearest run before Interval
-	}
+	runLimit := min(request.RunLimit, maxPageRuns) + 1 // with the nearest run before Interval
 	// The order of the three reads makes the headers cover the runs, and the last deletion cover any deletion.
 	runs, err := r.config.Store.ListRuns(ctx, request.Camera, request.Epoch, request.Interval, runLimit+1)
-	switch {
-	case err != nil:
+	if err != nil {
 		return describeFailure(err)
-	case len(runs) > MaxListedRuns:
-		return describeFailure(fmt.Errorf("interval has more than %d runs: upgrade the node that asks", MaxListedRuns))
-	case len(runs) > runLimit && runs[runLimit].Start < request.Interval.End:
+	}
+	if len(runs) > runLimit && runs[runLimit].Start < request.Interval.End {
 		request.Interval.End, response.ListedUntil = runs[runLimit].Start, runs[runLimit].Start
 	}
-	if request.RunLimit > 0 {
-		response.PackedRuns = runs
-	} else {
-		response.Runs = runs
-	}
+	response.PackedRuns = runs
 	if request.Limit > 0 {
 		limit := min(request.Limit, MaxListedHeaders)
 		if response.Headers, err = r.config.Store.ListHeaders(ctx, request.Camera, request.Epoch, 1, request.Interval,

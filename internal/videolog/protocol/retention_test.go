@@ -26,8 +26,8 @@ func TestHoldThatEndsInAGapIsAvailableWithoutOneMember(t *testing.T) {
 			Camera: &cluster.Camera{Holds: []cluster.Hold{hold}}, Settings: cluster.Settings{ExpiryTime: getTime(200)},
 		}
 		listing.AddResponse("a", protocol.Response{
-			Status: protocol.StatusOK,
-			Runs:   []segment.Run{{Epoch: 1, First: 1, Last: lastListed, Start: getTime(100), End: getTime(100 + time.Duration(lastListed))}},
+			Status:     protocol.StatusOK,
+			PackedRuns: []segment.Run{{Epoch: 1, First: 1, Last: lastListed, Start: getTime(100), End: getTime(100 + time.Duration(lastListed))}},
 			LastDeletion: protocol.LastDeletion{
 				Run: segment.Run{Epoch: 1, First: 11, Last: 20, Start: getTime(116), End: getTime(126)}, Cause: cluster.CauseExpired,
 			},
@@ -51,8 +51,8 @@ func TestHoldWithinAGapIsAvailableWithoutOneMember(t *testing.T) {
 		Settings: cluster.Settings{ExpiryTime: getTime(200)},
 	}
 	listing.AddResponse("a", protocol.Response{
-		Status: protocol.StatusOK,
-		Runs:   []segment.Run{{Epoch: 1, First: 1, Last: 10, Start: video.Start, End: video.End}},
+		Status:     protocol.StatusOK,
+		PackedRuns: []segment.Run{{Epoch: 1, First: 1, Last: 10, Start: video.Start, End: video.End}},
 		LastDeletion: protocol.LastDeletion{
 			Run: segment.Run{Epoch: 1, First: 11, Last: 20, Start: getTime(116), End: getTime(126)}, Cause: cluster.CauseExpired,
 		},
@@ -96,7 +96,7 @@ func TestVideoAroundAHoldIsExpiredIfItsOnlyAnsweringHolderHasDeletedNothing(t *t
 			Settings: cluster.Settings{Retention: test.retention, ExpiryTime: clock.Time(test.expiry * time.Second)},
 		}
 		listing.AddResponse("a", protocol.Response{
-			Status: protocol.StatusOK, Runs: []segment.Run{{Epoch: 1, First: 11, Last: 20, Start: copied.Start, End: copied.End}},
+			Status: protocol.StatusOK, PackedRuns: []segment.Run{{Epoch: 1, First: 11, Last: 20, Start: copied.Start, End: copied.End}},
 		})
 		require.Equal(t, test.expected, listing.ListMissing(), name)
 	}

@@ -84,6 +84,7 @@ type Sender struct {
 	sealers         []*sealer
 	saturatedUntil  time.Duration
 	slowMachine     string
+	isShortOfCPU    bool
 	hedgeTokens     float64
 	lastTick        time.Duration
 	nextViewPoll    time.Duration

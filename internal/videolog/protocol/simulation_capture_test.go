@@ -134,12 +134,19 @@ func (n *captureNode) callControl(onFailure func(), apply func() func()) {
 		func(done func()) { done() })
 }
 
+// electionEpochJump stands for a new leader, which numbers epochs from the Unix time of its election.
+const electionEpochJump = 1000
+
 func (n *captureNode) OpenEpoch(id string, _ bool, done func(cluster.Camera, cluster.Epoch, error)) {
 	n.callControl(func() { done(cluster.Camera{}, cluster.Epoch{}, errControlUnavailable) }, func() func() {
 		if n.cameras[id].Owner != n.name {
 			return func() { done(cluster.Camera{}, cluster.Epoch{}, protocol.ErrRejected) }
 		}
-		camera, epoch := videologtest.AppendEpoch(n.cameras[id], n.drawEpoch())
+		camera := n.cameras[id]
+		if len(camera.Epochs)%2 == 1 {
+			camera.LastEpoch += electionEpochJump
+		}
+		camera, epoch := videologtest.AppendEpoch(camera, n.drawEpoch())
 		n.cameras[id] = camera
 		n.writeTrace("%s opens %s epoch %d on %v in domains %v", n.name, id, epoch.Number, epoch.Nodeset, epoch.Domains)
 		return func() { done(camera, n.mutation.changeOwnEpoch(epoch), nil) }

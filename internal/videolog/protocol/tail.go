@@ -98,8 +98,10 @@ func findAcknowledgedPrefix(known Watermark, tails []tail, haveAllAnswered bool)
 
 type sealDecision struct {
 	seal cluster.Seal
-	// tailStart is the first sequence that needs two copies on the answering members.
+	// tailStart is the first sequence that gets two copies on the answering members, so that the successor can announce it.
 	tailStart uint64
+	// committedSequence is the last one that has had a write quorum. The seal waits only for the copies of later ones.
+	committedSequence uint64
 }
 
 // decideSeal returns the seal that includes every segment that the epoch's writer can have
@@ -114,7 +116,7 @@ func decideSeal(epoch cluster.Epoch, tails []tail, haveAllAnswered bool, now clo
 	if watermark.End > endLimit {
 		watermark = known // the next epoch already holds that time; only a clock fault leads here
 	}
-	decision := sealDecision{tailStart: watermark.Sequence + 1}
+	decision := sealDecision{tailStart: watermark.Sequence + 1, committedSequence: watermark.Sequence}
 	if slices.ContainsFunc(tails, func(t tail) bool { return len(t.Headers) > 0 }) {
 		decision.tailStart = min(watermark.Sequence, max(known.Sequence, findStoredWatermark(tails))) + 1
 	}

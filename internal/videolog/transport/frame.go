@@ -30,7 +30,7 @@ const (
 )
 
 // The options are constant and valid, so DecMode cannot fail.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: protocol.MaxListedRuns, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+var decoder, _ = cbor.DecOptions{MaxArrayElements: protocol.MaxListedHeaders, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // message is a request or a response with the ID of its call.
 type message[T any] struct {

@@ -57,8 +57,7 @@ func FuzzParseFrame(f *testing.F) {
 	})
 }
 
-func TestRunsArePackedOnlyForAReaderThatSetsRunLimit(t *testing.T) {
-	const runsKey, packedRunsKey = 8, 16
+func TestListedRunsSurvivePacking(t *testing.T) {
 	store := &immediateStore{}
 	var expected []segment.Run
 	for index, start := range []clock.Time{1, 1 << 60} {
@@ -68,19 +67,14 @@ func TestRunsArePackedOnlyForAReaderThatSetsRunLimit(t *testing.T) {
 		store.Insert(stored)
 	}
 	replica := protocol.NewReplica(protocol.ReplicaConfig{Store: store, Incarnation: 1})
-	for runLimit, absentKey := range map[int]int{0: packedRunsKey, 10: runsKey} {
-		request := protocol.Request{
-			Kind: protocol.KindList, Camera: "a", Epoch: 7, Interval: clock.Interval{End: clock.MaxTime}, RunLimit: runLimit,
-		}
-		var sent, received protocol.Response
-		replica.Handle(t.Context(), request, func(response protocol.Response) { sent = response })
-		encoded, err := cbor.Marshal(sent)
-		require.NoError(t, err)
-		var fields map[int]cbor.RawMessage
-		require.NoError(t, decoder.Unmarshal(encoded, &fields))
-		require.NotContains(t, fields, absentKey)
-		require.NoError(t, decoder.Unmarshal(encoded, &received))
-		require.Equal(t, expected, append(received.Runs, received.PackedRuns...))
+	request := protocol.Request{
+		Kind: protocol.KindList, Camera: "a", Epoch: 7, Interval: clock.Interval{End: clock.MaxTime}, RunLimit: 10,
 	}
+	var sent, received protocol.Response
+	replica.Handle(t.Context(), request, func(response protocol.Response) { sent = response })
+	encoded, err := cbor.Marshal(sent)
+	require.NoError(t, err)
+	require.NoError(t, decoder.Unmarshal(encoded, &received))
+	require.Equal(t, protocol.PackedRuns(expected), received.PackedRuns)
 	require.ErrorContains(t, new(protocol.PackedRuns).UnmarshalBinary(make([]byte, 37)), "37 bytes")
 }
