@@ -1,12 +1,10 @@
 package output
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -16,198 +14,171 @@ import (
 )
 
 const (
-	// maxInFlightCount messages of one output are sent at once. Cameras whose last attempt was slow or failed share
-	// maxSuspectCount of those, so however many they are, they leave the rest to the others.
-	maxInFlightCount = 64
-	maxSuspectCount  = maxInFlightCount / 2
-	// slowAttemptDuration is the delay that one camera may cause another.
+	// Each kind of attempt has slots of its own, so none waits for another kind: the first attempts of cameras whose
+	// previous one ended within slowAttemptDuration, those of the other cameras, and retries.
+	promptSlotCount  = 64
+	slowSlotCount    = 32
+	retrySlotCount   = 32
+	maxInFlightCount = promptSlotCount + slowSlotCount + retrySlotCount
+	// slowAttemptDuration is how long a first attempt delays the next one of its camera.
 	slowAttemptDuration = time.Second
 
 	firstRetryInterval = 200 * time.Millisecond
 	maxRetryInterval   = attemptTimeout / 2
-	// retryGracePeriod is how long a camera's attempts may time out before it waits for the retryWindow. It then waits
-	// at most twice the excess, whatever other cameras do. That limit is an exponential backoff, so the
+	// retryGracePeriod is how long a camera's attempts may time out before its retries wait for the retryWindow. They
+	// then wait at most twice the excess, whatever other cameras do. That limit is an exponential backoff, so the
 	// retries of any number of cameras fall below the rate of an overloaded receiver.
 	retryGracePeriod = 5 * attemptTimeout / 2
 	// maxRetryAfter bounds the delay that a receiver can request.
 	maxRetryAfter     = time.Hour
 	maxRejectionCount = 3
-	// maxBlockedDuration is how long a camera's attempts may be slow or fail while the receiver accepts those of
-	// others. Its failing messages, and those beyond maxBlockedCount, then become refusals, so that it holds back
-	// neither the output's cursor nor its memory.
-	maxBlockedDuration = time.Minute
-	maxBlockedCount    = 64
 )
 
-var errBacklog = errors.New("the receiver accepts this camera's messages more slowly than they occur")
-
 type pendingMessage struct {
-	event  *cluster.Event
+	event *cluster.Event
+	// finish is called once the message is delivered, refused or stored in the retryQueue.
 	finish func()
-	// isUnneeded, if set, is asked when the message reaches the head of its queue. It may block that queue.
+	// isUnneeded, if set, is asked before the message's next attempt.
 	isUnneeded func() bool
-	// isRefusal marks a refusal that an operator retries. Until it reaches the head, other messages pass it.
-	isRefusal bool
-	// healthEntry is set for a health event that names cameras.
-	healthEntry *healthEntry
+	// isRetry is set for a message that no new one waits for.
+	isRetry bool
+	// deadline is when takeExpiredMessages may return the message.
+	deadline time.Time
+	// firstStoredAt is zero unless the message was read from the retryQueue.
+	firstStoredAt  time.Time
+	rejectionCount int
 }
 
-// queueKey selects a cameraQueue.
-type queueKey struct {
-	camera, site string
-	isSiteHealth bool
-}
+// queueKey is a camera's ID, or siteKeyPrefix and a site for the health events that name several cameras.
+type queueKey string
 
-// getQueueKey gives the health events that name several cameras a queue for each site.
+const siteKeyPrefix = "/" // A camera's ID has no slash.
+
 func getQueueKey(event *cluster.Event) queueKey {
 	if event.Type == cluster.EventHealth && event.Camera == "" && event.Origin != nil {
-		return queueKey{site: event.Origin.Site, isSiteHealth: true}
+		return queueKey(siteKeyPrefix + event.Origin.Site)
 	}
-	return queueKey{camera: event.Camera}
+	return queueKey(event.Camera)
 }
 
-// cameraQueue has the messages of one queueKey, which one goroutine sends in order.
+// messageList has the messages that wait for an attempt. One goroutine serves it while isRunning.
+type messageList struct {
+	messages  []*pendingMessage
+	isRunning bool
+}
+
+// cameraQueue has the messages of one queueKey. The dispatcher's mutex guards it.
 type cameraQueue struct {
-	messages  []pendingMessage
-	isFailing bool
-	// timeoutCount is the number of attempts since the last success that failed after slowAttemptDuration or more, as
-	// they do at a proxy's timeout too. They lasted from timeoutsStart to timeoutsEnd.
-	timeoutCount               int
+	key           queueKey
+	first, retry  messageList
+	inFlightCount int
+	// isSlow is set while the latest first attempt has taken slowAttemptDuration or more.
+	isSlow bool
+	// timeouts spans the attempts since the last success that failed after slowAttemptDuration or more, as they do at a
+	// proxy's timeout too. It is zero without any.
 	timeoutsStart, timeoutsEnd time.Time
-	// suspectSince marks the first of the consecutive attempts that were slow or failed, and failingSince the first of
-	// those that failed. Each is nil if the last attempt was not such.
-	suspectSince, failingSince *timeMark
-	// unexplainedFailureAt is the end of the last attempt if it failed and the receiver's load does not explain that.
-	unexplainedFailureAt time.Time
-	// endRefusalRetries makes the head, which is a retried refusal, a refusal again as soon as an attempt has failed.
-	endRefusalRetries context.CancelFunc
 }
 
-// getPriorityCount returns the number of messages that a new event waits for: the head, and those that are not refusals.
-func (q *cameraQueue) getPriorityCount() int {
-	count := len(q.messages)
-	for count > 1 && q.messages[count-1].isRefusal {
-		count--
-	}
-	return count
-}
-
-// timeMark is an instant, and the durations of dispatcher.healthy and dispatcher.working at that instant.
-type timeMark struct {
-	time                             time.Time
-	healthyDuration, workingDuration time.Duration
-}
-
-// successRecord measures the time in which the receiver is known to have worked: the sum of the intervals between two
-// successes in which no camera began to fail or recovered.
-type successRecord struct {
-	lastSuccess   time.Time
-	duration      time.Duration
-	hasNewFailure bool // since lastSuccess
-}
-
-// addAttempt takes the mark of a camera's consecutive failures, and returns it as of after this attempt.
-func (r *successRecord) addAttempt(isSuccess bool, since, now *timeMark) *timeMark {
-	if !isSuccess {
-		r.hasNewFailure = r.hasNewFailure || since == nil
-		return cmp.Or(since, now)
-	}
-	if since == nil && !r.hasNewFailure && !r.lastSuccess.IsZero() {
-		r.duration += now.time.Sub(r.lastSuccess)
-	}
-	r.hasNewFailure, r.lastSuccess = false, now.time
-	return nil
-}
-
-// hasWorkedSince reports whether the receiver has worked for maxBlockedDuration since start, and still does.
-func (r *successRecord) hasWorkedSince(start time.Time, durationAtStart time.Duration) bool {
-	return min(time.Since(start), r.duration-durationAtStart) >= maxBlockedDuration &&
-		time.Since(r.lastSuccess) < maxBlockedDuration
-}
-
-// dispatcher sends one output's messages with a queue for each camera. A camera has one attempt in flight, and slots
-// are granted in arrival order, so the cameras take turns.
+// dispatcher sends one output's messages. It never judges why an attempt failed: the message leaves its camera's list
+// of first attempts for the list of retries, and no first attempt waits for a retry. Slots are granted in arrival order,
+// and each list asks for one at a time, so the cameras take turns.
 type dispatcher struct {
 	ctx  context.Context
 	send func(context.Context, *cluster.Event) error
 	// refuse keeps an event for an operator. It returns when that is durable or ctx has ended.
-	refuse              func(*cluster.Event, error)
-	slots, suspectSlots chan struct{}
-	retryWindow         *retryWindow
-	history             *receiverHistory
-	finished            chan struct{}
-	group               sync.WaitGroup
-	// startedCount and endedCount count attempts.
-	startedCount, endedCount atomic.Int64
+	refuse                             func(*cluster.Event, error)
+	promptSlots, slowSlots, retrySlots chan struct{}
+	retryWindow                        *retryWindow
+	history                            *receiverHistory
+	finished                           chan struct{}
+	group                              sync.WaitGroup
 
-	mutex                      sync.Mutex
-	queues                     map[queueKey]*cameraQueue
-	healthOrder                healthOrder
-	pendingCount, failingCount int
-	// healthy counts an attempt of slowAttemptDuration or more as a failure, and working does not.
-	healthy, working successRecord
-	// latestSuccessStart is the latest start of an attempt that has succeeded.
-	latestSuccessStart time.Time
+	mutex  sync.Mutex
+	queues map[queueKey]*cameraQueue
+	// pendingCount counts the unfinished messages, and retryCount those with isRetry.
+	pendingCount, retryCount int
+	// promptSuccessStart is the latest start of an attempt that succeeded within slowAttemptDuration.
+	promptSuccessStart time.Time
 }
 
 func newDispatcher(ctx context.Context, send func(context.Context, *cluster.Event) error,
 	refuse func(*cluster.Event, error)) *dispatcher {
-	d := &dispatcher{
+	return &dispatcher{
 		ctx: ctx, send: send, refuse: refuse, queues: map[queueKey]*cameraQueue{}, finished: make(chan struct{}, 1),
-		slots: make(chan struct{}, maxInFlightCount), suspectSlots: make(chan struct{}, maxSuspectCount),
-		retryWindow: newRetryWindow(), history: newReceiverHistory(),
+		promptSlots: make(chan struct{}, promptSlotCount), slowSlots: make(chan struct{}, slowSlotCount),
+		retrySlots: make(chan struct{}, retrySlotCount), retryWindow: newRetryWindow(), history: newReceiverHistory(),
 	}
-	d.healthOrder = healthOrder{latest: map[healthKey]*healthEntry{}, enqueue: d.insertMessage}
-	return d
 }
 
-// queueMessage calls added.finish once the event is delivered or refused. It does not block.
-func (d *dispatcher) queueMessage(added pendingMessage) {
-	cameras := added.event.ListHealthCameras()
+// queueMessage does not block.
+func (d *dispatcher) queueMessage(added *pendingMessage) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.pendingCount++; len(cameras) > 0 {
-		d.healthOrder.addMessage(added, cameras)
-	} else {
-		d.insertMessage(added)
-	}
-}
-
-// insertMessage requires the mutex.
-func (d *dispatcher) insertMessage(added pendingMessage) {
 	key := getQueueKey(added.event)
-	queue := d.queues[key]
-	if queue == nil {
-		queue = &cameraQueue{}
-		d.queues[key] = queue
+	if d.queues[key] == nil {
+		d.queues[key] = &cameraQueue{key: key}
 	}
-	index := len(queue.messages)
-	if !added.isRefusal {
-		if index = queue.getPriorityCount(); queue.endRefusalRetries != nil {
-			queue.endRefusalRetries()
-		}
+	if d.pendingCount++; added.isRetry {
+		d.retryCount++
 	}
-	queue.messages = slices.Insert(queue.messages, index, added)
-	if len(queue.messages) == 1 {
-		for _, mark := range []*timeMark{queue.suspectSince, queue.failingSince} {
-			if mark != nil { // The time without a message does not count.
-				*mark = *d.newMark()
-			}
-		}
-		queue.timeoutCount = 0
-		d.group.Go(func() { d.runQueue(queue) })
+	d.appendMessage(d.queues[key], added)
+}
+
+// appendMessage requires the mutex.
+func (d *dispatcher) appendMessage(queue *cameraQueue, added *pendingMessage) {
+	list, run := &queue.first, d.runFirstAttempts
+	if added.isRetry {
+		list, run = &queue.retry, d.runRetries
+	}
+	if list.messages = append(list.messages, added); !list.isRunning {
+		list.isRunning = true
+		d.group.Go(func() { run(queue) })
 	}
 }
 
-func (d *dispatcher) getState() (pendingCount int, isFailing bool) {
+// takeExpiredMessages removes the waiting messages whose deadline has passed. The caller must pass each to
+// finishMessage. It also frees the queues that have no state.
+func (d *dispatcher) takeExpiredMessages() (expired []*pendingMessage) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.pendingCount, d.failingCount > 0
+	now := time.Now()
+	for key, queue := range d.queues {
+		for _, list := range []*messageList{&queue.retry, &queue.first} {
+			list.messages = slices.DeleteFunc(list.messages, func(waiting *pendingMessage) bool {
+				if now.Before(waiting.deadline) {
+					return false
+				}
+				expired = append(expired, waiting)
+				return true
+			})
+		}
+		if !queue.first.isRunning && !queue.retry.isRunning && queue.inFlightCount == 0 && !queue.isSlow &&
+			queue.timeoutsStart.IsZero() {
+			delete(d.queues, key)
+		}
+	}
+	return expired
+}
+
+func (d *dispatcher) finishMessage(finished *pendingMessage) {
+	d.mutex.Lock()
+	if d.pendingCount--; finished.isRetry {
+		d.retryCount--
+	}
+	d.mutex.Unlock()
+	finished.finish()
+	concurrency.SendSignal(d.finished)
+}
+
+func (d *dispatcher) getCounts() (pendingCount, retryCount int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pendingCount, d.retryCount
 }
 
 // waitForSpace waits until fewer than limit messages are pending, and returns false if ctx ends first.
 func (d *dispatcher) waitForSpace(limit int) bool {
-	for count, _ := d.getState(); count >= limit && d.ctx.Err() == nil; count, _ = d.getState() {
+	for count, _ := d.getCounts(); count >= limit && d.ctx.Err() == nil; count, _ = d.getCounts() {
 		select {
 		case <-d.finished:
 		case <-d.ctx.Done():
@@ -219,178 +190,157 @@ func (d *dispatcher) waitForSpace(limit int) bool {
 // wait returns when every queue is empty, or soon after ctx has ended.
 func (d *dispatcher) wait() { d.group.Wait() }
 
-func (d *dispatcher) runQueue(queue *cameraQueue) {
-	for isEmpty := false; !isEmpty; {
+// runFirstAttempts starts each attempt when the previous one has ended or has run for slowAttemptDuration, so a prompt
+// receiver gets a camera's messages in order.
+func (d *dispatcher) runFirstAttempts(queue *cameraQueue) {
+	for d.continueList(&queue.first) {
+		if delay := d.history.getRetryDelay(queue.key); delay > 0 {
+			concurrency.Sleep(d.ctx, delay)
+		}
+		slots := d.promptSlots
+		if queue.isSlow { // Only this goroutine writes it.
+			slots = d.slowSlots
+		}
+		next := d.takeNextMessage(queue, &queue.first, slots)
+		if next == nil {
+			continue
+		}
+		ended := make(chan struct{})
+		d.group.Go(func() {
+			err := d.runAttempt(queue, next)
+			<-slots
+			close(ended)
+			d.applyResult(queue, next, err)
+		})
+		isSlow := false
+		select {
+		case <-ended:
+		case <-time.After(slowAttemptDuration):
+			isSlow = true
+		}
 		d.mutex.Lock()
-		head, backlogCount := queue.messages[0], len(queue.messages)
-		if !head.isRefusal {
-			backlogCount = queue.getPriorityCount()
-		}
-		isOverflowing := d.isBlockedSince(queue.suspectSince) && backlogCount > maxBlockedCount
-		retryContext, endRetries := context.WithCancel(d.ctx)
-		if queue.endRefusalRetries = nil; head.isRefusal {
-			if queue.endRefusalRetries = endRetries; queue.getPriorityCount() > 1 {
-				endRetries()
-			}
-		}
+		queue.isSlow = isSlow
 		d.mutex.Unlock()
-		err := errBacklog
-		if head.isUnneeded != nil && head.isUnneeded() {
-			err = nil
-		} else if !isOverflowing {
-			err = d.deliverMessage(retryContext, queue, head.event)
-		}
-		endRetries()
-		if err != nil && d.ctx.Err() == nil {
-			d.refuse(head.event, err)
-		}
-		if d.ctx.Err() != nil {
-			return
-		}
-		d.mutex.Lock()
-		queue.messages[0], queue.messages = pendingMessage{}, queue.messages[1:]
-		d.pendingCount--
-		d.setFailing(queue, false)
-		if isEmpty = len(queue.messages) == 0; isEmpty && queue.suspectSince == nil {
-			delete(d.queues, getQueueKey(head.event))
-		}
-		if head.healthEntry != nil {
-			d.healthOrder.removeEntry(head.healthEntry)
-		}
-		d.mutex.Unlock()
-		head.finish()
-		concurrency.SendSignal(d.finished)
 	}
 }
 
-func (d *dispatcher) newMark() *timeMark {
-	return &timeMark{time.Now(), d.healthy.duration, d.working.duration}
-}
-
-// isBlockedSince reports whether the receiver has been healthy for maxBlockedDuration since mark, and still is.
-func (d *dispatcher) isBlockedSince(mark *timeMark) bool {
-	return mark != nil && d.healthy.hasWorkedSince(mark.time, mark.healthyDuration)
-}
-
-// deliverMessage repeats its attempts until one succeeds, or returns the error that makes event a refusal. The end of
-// retryContext allows no further attempt after a failure.
-func (d *dispatcher) deliverMessage(retryContext context.Context, queue *cameraQueue, event *cluster.Event) error {
-	key := getQueueKey(event)
-	if delay := d.history.getRetryDelay(key); delay > 0 { // The receiver replied so to an earlier message or worker.
-		d.mutex.Lock()
-		d.setFailing(queue, true)
-		d.mutex.Unlock()
-		if !concurrency.Sleep(d.ctx, delay) {
-			return d.ctx.Err()
-		}
-	}
+// runRetries tries a camera's failed messages in turn, one at a time, with a backoff that each success resets.
+func (d *dispatcher) runRetries(queue *cameraQueue) {
 	policy := backoff.NewExponentialBackOff()
 	policy.InitialInterval, policy.MaxInterval = firstRetryInterval, maxRetryInterval
-	for rejectionCount := 0; ; {
-		isRefused, err := d.runAttempt(queue, event)
-		if err == nil {
-			return nil
+	for hasFailed := true; d.continueList(&queue.retry); {
+		if hasFailed {
+			concurrency.Sleep(d.ctx, policy.NextBackOff())
+		} else {
+			policy.Reset()
 		}
-		if errors.Is(err, errRejected) {
-			rejectionCount++
-		}
-		delay, isFinal := policy.NextBackOff(), isRefused || rejectionCount == maxRejectionCount
-		if requested, ok := errors.AsType[*backoff.RetryAfterError](err); ok {
-			delay = max(delay, min(requested.Duration, maxRetryAfter))
-			d.history.setRetryDelay(key, delay)
-		} else if isFinal {
-			return err
-		}
-		if !concurrency.Sleep(retryContext, delay) || isFinal { // The camera's next message obeys Retry-After too.
-			return err
-		}
+		hasFailed = !d.retryNextMessage(queue)
 	}
 }
 
-// runAttempt reports isRefused for a failure of a blocked camera while the receiver still accepts other messages.
-func (d *dispatcher) runAttempt(queue *cameraQueue, event *cluster.Event) (isRefused bool, err error) {
+func (d *dispatcher) retryNextMessage(queue *cameraQueue) (isDelivered bool) {
+	d.mutex.Lock()
 	excess := queue.timeoutsEnd.Sub(queue.timeoutsStart) - retryGracePeriod
-	if queue.timeoutCount > 0 && excess > 0 && d.retryWindow.acquireSlot(d.ctx, 2*excess) {
+	d.mutex.Unlock()
+	if delay := d.history.getRetryDelay(queue.key); delay > 0 { // New messages go first when it ends.
+		concurrency.Sleep(d.ctx, delay+slowAttemptDuration)
+	}
+	if excess > 0 && d.retryWindow.acquireSlot(d.ctx, 2*excess) {
 		defer d.retryWindow.releaseSlot()
 	}
-	if queue.suspectSince != nil { // Only this goroutine writes it.
-		if !d.acquireSlot(d.suspectSlots) {
-			return false, d.ctx.Err()
-		}
-		defer func() {
-			if err != nil { // This bounds the rate at which thousands of cameras retry a receiver that is down.
-				concurrency.Sleep(d.ctx, firstRetryInterval)
-			}
-			<-d.suspectSlots
-		}()
-	}
-	if !d.acquireSlot(d.slots) {
-		return false, d.ctx.Err()
-	}
-	ctx, cancel := context.WithTimeout(d.ctx, attemptTimeout)
-	start, previousEndedCount := time.Now(), d.endedCount.Load()
-	d.startedCount.Add(1)
-	err = d.send(ctx, event)
-	isConcurrent := d.startedCount.Load()-previousEndedCount > 1
-	d.endedCount.Add(1)
-	cancel()
-	<-d.slots
-	if err == nil {
-		queue.timeoutCount = 0
-		d.retryWindow.recordSuccess()
-	} else if time.Since(start) >= slowAttemptDuration {
-		if queue.timeoutCount++; queue.timeoutCount == 1 {
-			queue.timeoutsStart = start
-		}
-		queue.timeoutsEnd = time.Now()
-		d.retryWindow.recordTimeout(d.hasPromptSuccessAfter(start))
-	}
-
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.setFailing(queue, err != nil)
-	queue.failingSince = d.working.addAttempt(err == nil, queue.failingSince, d.newMark())
-	queue.suspectSince = d.healthy.addAttempt(err == nil && time.Since(start) < slowAttemptDuration, queue.suspectSince,
-		d.newMark())
-	if err == nil && start.After(d.latestSuccessStart) {
-		d.latestSuccessStart = start
-	}
-	// A slow receiver can time out because of its queue, or shed a request because of a concurrent one, unless it has
-	// confirmed a later attempt meanwhile.
-	mayBeShed := isConcurrent && (errors.Is(err, errUnavailable) || time.Since(start) < slowAttemptDuration)
-	mayBeOverloaded := (mayBeShed || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errProxyTimeout)) &&
-		d.latestSuccessStart.Sub(start) < slowAttemptDuration
-	// A receiver that has just gone down fails every camera, and confirms nothing between two of one camera's failures.
-	isFailingAlone := !queue.unexplainedFailureAt.IsZero() && d.latestSuccessStart.After(queue.unexplainedFailureAt)
-	if queue.unexplainedFailureAt = (time.Time{}); err != nil && !mayBeOverloaded {
-		queue.unexplainedFailureAt = time.Now()
-	}
-	since := queue.failingSince
-	return d.isBlockedSince(since) ||
-		since != nil && !mayBeOverloaded && isFailingAlone && d.working.hasWorkedSince(since.time, since.workingDuration), err
-}
-
-// hasPromptSuccessAfter reports whether an attempt that began after start has succeeded within slowAttemptDuration.
-func (d *dispatcher) hasPromptSuccessAfter(start time.Time) bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.healthy.lastSuccess.Sub(start) > slowAttemptDuration
-}
-
-func (d *dispatcher) acquireSlot(slots chan struct{}) bool {
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-d.ctx.Done():
+	next := d.takeNextMessage(queue, &queue.retry, d.retrySlots)
+	if next == nil {
 		return false
 	}
+	err := d.runAttempt(queue, next)
+	if err != nil { // This bounds the rate at which thousands of cameras retry a receiver that is down.
+		concurrency.Sleep(d.ctx, firstRetryInterval)
+	}
+	<-d.retrySlots
+	d.applyResult(queue, next, err)
+	return err == nil
 }
 
-func (d *dispatcher) setFailing(queue *cameraQueue, isFailing bool) {
-	if isFailing && !queue.isFailing {
-		d.failingCount++
-	} else if !isFailing && queue.isFailing {
-		d.failingCount--
+// continueList reports whether the goroutine of list has more to do, and otherwise records its end.
+func (d *dispatcher) continueList(list *messageList) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	list.isRunning = len(list.messages) > 0 && d.ctx.Err() == nil
+	return list.isRunning
+}
+
+// takeNextMessage returns the head of list while holding one of slots, or nil without a slot. That is also the result
+// if the receiver has asked for a delay meanwhile.
+func (d *dispatcher) takeNextMessage(queue *cameraQueue, list *messageList, slots chan struct{}) *pendingMessage {
+	select {
+	case slots <- struct{}{}:
+	case <-d.ctx.Done():
+		return nil
 	}
-	queue.isFailing = isFailing
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(list.messages) == 0 || d.ctx.Err() != nil || d.history.getRetryDelay(queue.key) > 0 {
+		<-slots
+		return nil
+	}
+	head := list.messages[0]
+	list.messages[0], list.messages = nil, list.messages[1:]
+	queue.inFlightCount++
+	return head
+}
+
+func (d *dispatcher) runAttempt(queue *cameraQueue, next *pendingMessage) error {
+	if isUnneeded := next.isUnneeded; isUnneeded != nil {
+		if next.isUnneeded = nil; isUnneeded() {
+			return nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, attemptTimeout)
+	defer cancel()
+	start := time.Now()
+	err := d.send(ctx, next.event)
+	if requested, ok := errors.AsType[*backoff.RetryAfterError](err); ok {
+		d.history.setRetryDelay(queue.key, min(requested.Duration, maxRetryAfter))
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	switch isPrompt := time.Since(start) < slowAttemptDuration; {
+	case err == nil:
+		if isPrompt && start.After(d.promptSuccessStart) {
+			d.promptSuccessStart = start
+		}
+		queue.timeoutsStart, queue.timeoutsEnd = time.Time{}, time.Time{}
+		d.retryWindow.recordSuccess()
+	case !isPrompt:
+		if queue.timeoutsEnd = time.Now(); queue.timeoutsStart.IsZero() {
+			queue.timeoutsStart = start
+		}
+		d.retryWindow.recordTimeout(d.promptSuccessStart.Sub(start) > slowAttemptDuration)
+	}
+	return err
+}
+
+// applyResult finishes a message after its attempt, or appends it to its camera's retries.
+func (d *dispatcher) applyResult(queue *cameraQueue, attempted *pendingMessage, err error) {
+	if errors.Is(err, errRejected) {
+		if attempted.rejectionCount++; attempted.rejectionCount == maxRejectionCount {
+			d.refuse(attempted.event, err)
+			err = nil
+		}
+	}
+	if d.ctx.Err() != nil {
+		return
+	}
+	d.mutex.Lock()
+	if queue.inFlightCount--; err != nil {
+		if !attempted.isRetry {
+			attempted.isRetry = true
+			d.retryCount++
+		}
+		d.appendMessage(queue, attempted)
+	}
+	d.mutex.Unlock()
+	if err == nil {
+		d.finishMessage(attempted)
+	}
 }

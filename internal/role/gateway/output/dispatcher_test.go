@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,17 +20,20 @@ import (
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
-// simulatedReceiver runs a dispatcher on the fake clock of a synctest bubble.
+// simulatedReceiver runs a dispatcher and its retryQueue on the fake clock of a synctest bubble.
 type simulatedReceiver struct {
 	*dispatcher
-	stop func()
+	retryQueue *retryQueue
+	stop       func()
 
-	resultMutex                    sync.Mutex
-	attemptTimes                   map[string][]time.Time // by camera
-	deliveredIDs                   map[string][]string
-	worstDelays                    map[string]time.Duration
-	addedCount, refusedCount       int
-	finishedCount, maxPendingCount int
+	resultMutex              sync.Mutex
+	attemptTimes             map[string][]time.Time // by camera
+	deliveredIDs             map[string][]string
+	worstDelays              map[string]time.Duration
+	addedCount, refusedCount int
+	maxPendingCount          int
+	// maxCursorLag is the longest time for which a message held back the cursor.
+	maxCursorLag time.Duration
 }
 
 func startReceiver(t *testing.T, reply func(ctx context.Context, camera string) error) *simulatedReceiver {
@@ -49,11 +53,42 @@ func startReceiver(t *testing.T, reply func(ctx context.Context, camera string) 
 		}
 		return err
 	}, func(*cluster.Event, error) { r.addCount(&r.refusedCount) })
+	r.retryQueue = newTestRetryQueue(&memoryStore{}, r.dispatcher, 0)
+	var group sync.WaitGroup
+	group.Go(func() { r.retryQueue.run(ctx) })
 	r.stop = func() {
 		cancel()
-		r.wait()
+		r.dispatcher.wait()
+		group.Wait()
 	}
 	return r
+}
+
+// countUndelivered includes the messages in the retryQueue.
+func (r *simulatedReceiver) countUndelivered() int {
+	pendingCount, _ := r.getCounts()
+	return pendingCount + r.retryQueue.getState().unreadCount
+}
+
+func (r *simulatedReceiver) wait() {
+	for r.countUndelivered() > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (r *simulatedReceiver) waitForDelivery(camera string) {
+	for isDelivered := false; !isDelivered; time.Sleep(10 * time.Millisecond) {
+		r.resultMutex.Lock()
+		isDelivered = len(r.deliveredIDs[camera]) > 0
+		r.resultMutex.Unlock()
+	}
+}
+
+func (r *simulatedReceiver) countDelivered() (count int) {
+	for _, ids := range r.deliveredIDs {
+		count += len(ids)
+	}
+	return count
 }
 
 func (r *simulatedReceiver) addCount(count *int) {
@@ -67,12 +102,17 @@ func (r *simulatedReceiver) raiseAlerts(cameraCount int, duration time.Duration)
 	for end := time.Now().Add(duration); time.Now().Before(end); {
 		for index := range cameraCount {
 			r.addedCount++
+			start := time.Now()
 			r.addMessage(&cluster.Event{
 				Camera: fmt.Sprint(index), ID: fmt.Sprintf("%08d", r.addedCount), Time: clock.FromStd(time.Now()),
-			}, func() { r.addCount(&r.finishedCount) })
+			}, func() {
+				r.resultMutex.Lock()
+				defer r.resultMutex.Unlock()
+				r.maxCursorLag = max(r.maxCursorLag, time.Since(start))
+			})
 			time.Sleep(time.Second / time.Duration(cameraCount))
 		}
-		pendingCount, _ := r.getState()
+		pendingCount, _ := r.getCounts()
 		r.maxPendingCount = max(r.maxPendingCount, pendingCount)
 	}
 }
@@ -88,27 +128,29 @@ func TestFaultyCamerasDelayNoOtherAndLoseNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			clocktest.Run(t, func(t *testing.T) {
+				var isFaulty atomic.Bool
+				isFaulty.Store(true)
 				r := startReceiver(t, func(ctx context.Context, camera string) error {
-					if index, _ := strconv.Atoi(camera); index < faultyCount {
+					if index, _ := strconv.Atoi(camera); index < faultyCount && isFaulty.Load() {
 						return reply(ctx)
 					}
 					return nil
 				})
 				r.raiseAlerts(cameraCount, 5*time.Minute)
+				isFaulty.Store(false)
+				r.wait()
 				r.stop()
-				deliveredCount := 0
 				for index := range cameraCount {
 					camera := fmt.Sprint(index)
-					deliveredCount += len(r.deliveredIDs[camera])
-					require.IsIncreasing(t, r.deliveredIDs[camera])
 					if index >= faultyCount {
+						require.IsIncreasing(t, r.deliveredIDs[camera])
 						require.Less(t, r.worstDelays[camera], 100*time.Millisecond)
 						require.GreaterOrEqual(t, len(r.deliveredIDs[camera]), 299)
 					}
 				}
-				require.Positive(t, r.refusedCount)
-				require.InDelta(t, deliveredCount+r.refusedCount, r.finishedCount, maxInFlightCount)
-				require.Less(t, r.maxPendingCount, faultyCount*2*maxBlockedCount)
+				require.Equal(t, name == "rejected", r.refusedCount > 0)
+				require.Equal(t, r.addedCount, r.countDelivered()+r.refusedCount)
+				require.Less(t, r.maxCursorLag, maxMemoryDuration+2*attemptTimeout)
 			})
 		})
 	}
@@ -137,18 +179,18 @@ func TestOutageOfTheReceiverRefusesNothing(t *testing.T) {
 		r.wait()
 		r.stop()
 		require.Zero(t, r.refusedCount)
-		require.Equal(t, r.addedCount, r.finishedCount)
+		require.Equal(t, r.addedCount, r.countDelivered())
 	})
 }
 
 func TestOneFailureAfterSlowRepliesIsRetried(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		attemptCount := 0
+		var attemptCount atomic.Int32
 		r := startReceiver(t, func(ctx context.Context, camera string) error {
 			if camera != "0" {
 				return nil
 			}
-			if attemptCount++; attemptCount == 4 {
+			if attemptCount.Add(1) == 4 {
 				return errors.New("HTTP 503")
 			}
 			concurrency.Sleep(ctx, 1200*time.Millisecond)
@@ -211,7 +253,7 @@ func TestSerialReceiverConfirmsEveryMessageOfABurst(t *testing.T) {
 				defer r.stop()
 				r.raiseAlerts(test.cameraCount, time.Duration(test.messagesPerCamera)*time.Second)
 				minDuration := time.Duration(r.addedCount) * test.serviceDuration
-				for count, _ := r.getState(); count > 0; count, _ = r.getState() {
+				for count := r.countUndelivered(); count > 0; count = r.countUndelivered() {
 					require.Less(t, time.Since(start), 10*minDuration, "%d messages are pending", count)
 					time.Sleep(time.Second)
 				}
@@ -278,9 +320,8 @@ func measureRecoveryDelay(t *testing.T, hungCount int, outageDuration, failureDu
 		defer r.stop()
 		r.raiseAlerts(hungCount, 5*time.Minute)
 		recoveryTime = time.Now().Add(outageDuration)
-		finished := make(chan struct{})
-		r.addMessage(&cluster.Event{Camera: "healthy"}, func() { close(finished) })
-		<-finished
+		r.addMessage(&cluster.Event{Camera: "healthy"}, func() {})
+		r.waitForDelivery("healthy")
 		delay = time.Since(recoveryTime)
 		require.Zero(t, r.refusedCount)
 	})
@@ -291,7 +332,7 @@ func measureRecoveryDelay(t *testing.T, hungCount int, outageDuration, failureDu
 const maxBackoff = maxRetryInterval*3/2 + time.Second
 
 func TestHungCamerasDoNotDelayTheRetryAfterAShortOutage(t *testing.T) {
-	for _, hungCount := range []int{1, 8, maxSuspectCount - 1} {
+	for _, hungCount := range []int{1, 8, retrySlotCount - 1} {
 		require.Less(t, measureRecoveryDelay(t, hungCount, 2500*time.Millisecond, 1100*time.Millisecond), 2*time.Second)
 		require.Less(t, measureRecoveryDelay(t, hungCount, 22*time.Second, time.Hour), 2*time.Second)
 		require.Less(t, measureRecoveryDelay(t, hungCount, 20*time.Second, 1100*time.Millisecond), maxBackoff)
@@ -300,14 +341,14 @@ func TestHungCamerasDoNotDelayTheRetryAfterAShortOutage(t *testing.T) {
 
 func TestRetryDelayIsBoundedByTheOutageOfItsOwnCamera(t *testing.T) {
 	for outage := retryGracePeriod; outage < 5*time.Minute; outage += 13 * time.Second {
-		require.Less(t, measureRecoveryDelay(t, maxSuspectCount-1, outage, time.Hour), 2*(outage-retryGracePeriod)+3*maxBackoff)
+		require.Less(t, measureRecoveryDelay(t, retrySlotCount-1, outage, time.Hour), 2*(outage-retryGracePeriod)+3*maxBackoff)
 	}
 }
 
 func TestHungCamerasDoNotDelayTheRetryAfterALongOutage(t *testing.T) {
 	var worstDelay time.Duration
 	for outage := time.Minute; outage < 5*time.Minute; outage += 13 * time.Second {
-		worstDelay = max(worstDelay, measureRecoveryDelay(t, maxSuspectCount-1, outage, time.Hour))
+		worstDelay = max(worstDelay, measureRecoveryDelay(t, retrySlotCount-1, outage, time.Hour))
 	}
 	knownbug.ExpectFailure(t, "webhook-retry-behind-hung-cameras", func(t knownbug.T) {
 		require.Less(t, worstDelay, attemptTimeout+maxBackoff)
@@ -325,22 +366,21 @@ func TestHungCamerasDoNotDelayTheRetryOnceTheReceiverAnswersAnother(t *testing.T
 				return ctx.Err()
 			})
 			defer r.stop()
-			r.raiseAlerts(maxSuspectCount-1, 5*time.Second)
-			finished := make(chan struct{})
-			r.addMessage(&cluster.Event{Camera: "healthy"}, func() { close(finished) })
+			r.raiseAlerts(retrySlotCount-1, 5*time.Second)
+			r.addMessage(&cluster.Event{Camera: "healthy"}, func() {})
 			time.Sleep(time.Until(recoveryTime))
 			for range 2 { // A success in the first second of an attempt proves nothing about it.
 				r.addMessage(&cluster.Event{Camera: "other"}, func() {})
 				time.Sleep(2 * slowAttemptDuration)
 			}
-			<-finished
+			r.waitForDelivery("healthy")
 			require.Less(t, time.Since(recoveryTime), 2*attemptTimeout+maxBackoff, "after an outage of %s", outage)
 		})
 	}
 }
 
 func TestRetriedRefusalsNeitherDelayNorDisplaceNewAlerts(t *testing.T) {
-	const refusalCount, replyDuration = 4 * maxBlockedCount, 2 * time.Second
+	const refusalCount, replyDuration = 256, 2 * time.Second
 	clocktest.Run(t, func(t *testing.T) {
 		r := startReceiver(t, func(ctx context.Context, camera string) error {
 			if camera == "slow" {
@@ -350,13 +390,13 @@ func TestRetriedRefusalsNeitherDelayNorDisplaceNewAlerts(t *testing.T) {
 		})
 		defer r.stop()
 		for index := range refusalCount {
-			r.queueMessage(pendingMessage{
-				event: &cluster.Event{Camera: "slow", ID: fmt.Sprintf("refusal-%03d", index)}, isRefusal: true,
-				finish: func() { r.addCount(&r.finishedCount) },
+			r.queueMessage(&pendingMessage{
+				event: &cluster.Event{Camera: "slow", ID: fmt.Sprintf("refusal-%03d", index)}, isRetry: true,
+				finish: func() {},
 			})
 		}
 		var expectedIDs []string
-		for index := range 30 { // The other camera's successes make this one blocked after maxBlockedDuration.
+		for index := range 30 {
 			start, finished := time.Now(), make(chan struct{})
 			expectedIDs = append(expectedIDs, fmt.Sprintf("alert-%03d", index))
 			r.addMessage(&cluster.Event{Camera: "slow", ID: expectedIDs[index]}, func() { close(finished) })
@@ -366,64 +406,39 @@ func TestRetriedRefusalsNeitherDelayNorDisplaceNewAlerts(t *testing.T) {
 		}
 		r.wait()
 		require.Subset(t, r.deliveredIDs["slow"], expectedIDs)
-		require.Equal(t, refusalCount+r.addedCount, r.finishedCount)
+		require.Equal(t, refusalCount+len(expectedIDs)+r.addedCount, r.countDelivered())
 	})
 }
 
 func (d *dispatcher) addMessage(event *cluster.Event, finish func()) {
-	d.queueMessage(pendingMessage{event: event, finish: finish})
+	d.queueMessage(&pendingMessage{event: event, finish: finish, deadline: time.Now().Add(maxMemoryDuration)})
 }
 
-func TestFailingMessageBecomesARefusalAtASlowReceiver(t *testing.T) {
-	for _, test := range []struct {
-		latency time.Duration
-		hangs   bool
-	}{{1200 * time.Millisecond, false}, {5 * time.Second, false}, {1200 * time.Millisecond, true}} {
-		clocktest.Run(t, func(t *testing.T) {
-			r := startReceiver(t, func(ctx context.Context, camera string) error {
-				if concurrency.Sleep(ctx, test.latency); camera != "failing" {
+func TestFailingMessageHoldsBackNoLaterAlertOfItsCamera(t *testing.T) {
+	const latency = 300 * time.Millisecond
+	for name, fail := range map[string]func(context.Context) error{
+		"failing":  func(context.Context) error { return errors.New("HTTP 500") },
+		"rejected": func(context.Context) error { return errRejected },
+		"hung":     func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			clocktest.Run(t, func(t *testing.T) {
+				queues := newDispatcher(t.Context(), func(ctx context.Context, event *cluster.Event) error {
+					if event.ID != "later" {
+						return fail(ctx)
+					}
+					time.Sleep(latency)
 					return nil
-				} else if test.hangs {
-					<-ctx.Done()
-					return ctx.Err()
+				}, func(*cluster.Event, error) {})
+				queues.queueMessage(&pendingMessage{event: &cluster.Event{ID: "retried refusal"}, isRetry: true, finish: func() {}})
+				for index := range 100 {
+					queues.addMessage(&cluster.Event{ID: fmt.Sprint(index)}, func() {})
+					start, finished := time.Now(), make(chan struct{})
+					queues.addMessage(&cluster.Event{ID: "later"}, func() { close(finished) })
+					<-finished
+					require.LessOrEqual(t, time.Since(start), slowAttemptDuration+latency)
 				}
-				return errors.New("HTTP 500")
 			})
-			r.addMessage(&cluster.Event{Camera: "failing"}, func() {})
-			for range 20 {
-				r.raiseAlerts(2, time.Second)
-				time.Sleep(5 * time.Second)
-			}
-			r.stop()
-			require.Equal(t, 1, r.refusedCount)
 		})
 	}
-}
-
-func TestRetriedRefusalThatStillFailsDelaysNoNewAlert(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		const refusalCount = 3
-		refusedIDs := make(chan string, refusalCount)
-		queues := newDispatcher(t.Context(), func(_ context.Context, event *cluster.Event) error {
-			if event.ID != "new" {
-				return errors.New("HTTP 500")
-			}
-			return nil
-		}, func(event *cluster.Event, _ error) { refusedIDs <- event.ID })
-		for index := range refusalCount {
-			queues.queueMessage(pendingMessage{event: &cluster.Event{ID: fmt.Sprint(index)}, isRefusal: true, finish: func() {}})
-		}
-		for index := range refusalCount {
-			time.Sleep(20 * time.Second)
-			require.Empty(t, refusedIDs, "it is repeated while nothing waits")
-			finished := make(chan struct{})
-			queues.addMessage(&cluster.Event{ID: "new"}, func() { close(finished) })
-			select {
-			case <-finished:
-			case <-time.After(slowAttemptDuration):
-				require.FailNow(t, "the new alert waits")
-			}
-			require.Equal(t, fmt.Sprint(index), <-refusedIDs)
-		}
-	})
 }

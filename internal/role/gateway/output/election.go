@@ -25,6 +25,8 @@ type peerReport struct {
 	OwnProgress map[string]progress `cbor:"OwnProgress,omitempty"`
 	// IgnoredNames has the gateways that this one does not poll, and therefore never stops for.
 	IgnoredNames []string `cbor:"IgnoredNames,omitempty"`
+	// RetryDelays has what remains of each Retry-After, from a gateway that delivers.
+	RetryDelays map[receiverID]map[queueKey]time.Duration `cbor:"RetryDelays,omitempty"`
 }
 
 // hasPrecedence reports whether the gateway name must stop delivering, if peerName, which sent r, delivers too.
@@ -41,6 +43,9 @@ func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error)
 	report := peerReport{
 		IsDelivering: s.isDelivering.Load(), Progress: s.copyProgress(),
 		HasOutputs: len(s.control.ListDocuments(definitionKind)) > 0, OwnProgress: s.copyOwnProgress(),
+	}
+	if report.IsDelivering {
+		report.RetryDelays = s.listRetryDelays()
 	}
 	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
 		if peer.State != cluster.NodeRemoved && s.isIgnored(peer) {
@@ -100,5 +105,6 @@ func (s *Service) pollPeer(ctx context.Context, peer cluster.Node) peerReport {
 		s.mergeProgress(name, current)
 	}
 	s.mergePeerProgress(report.OwnProgress)
+	s.mergeRetryDelays(report.RetryDelays)
 	return report
 }

@@ -39,6 +39,7 @@ func (s *Service) isDeliveredByPeer(stored *definition, delivery feed.Delivery) 
 	s.mutex.Lock()
 	peer := s.peerProgress[stored.Name]
 	s.mutex.Unlock()
-	return peer.OutputID == stored.ID && peer.SpecVersion != nil && *peer.SpecVersion == stored.SpecVersion &&
+	return peer.OutputID == stored.ID && !peer.MayHaveRetries &&
+		peer.SpecVersion != nil && *peer.SpecVersion == stored.SpecVersion &&
 		s.options.Clock.Now().Sub(peer.UpdatedAt).Abs() < maxPeerProgressAge && s.options.Feed.HasPassed(peer.Cursor, delivery)
 }

@@ -30,12 +30,16 @@ func TestReturnedGatewaySkipsOnlyWhatItsPeerDelivered(t *testing.T) {
 			return len(deliveries) > index && service.options.Feed.HasPassed(subscription.GetCursor(), deliveries[index])
 		})
 	}
-	service.mergePeerProgress(map[string]progress{
-		"": {SpecVersion: new(int64(1)), Cursor: peerCursor, UpdatedAt: env.Clock.Now()},
-	})
-	for specVersion, expected := range map[int64][]string{1: {"new"}, 2: {"delivered", "new"}} {
+	for _, test := range []struct {
+		specVersion    int64
+		mayHaveRetries bool
+		expected       []string
+	}{{1, false, []string{"new"}}, {2, false, []string{"delivered", "new"}}, {1, true, []string{"delivered", "new"}}} {
+		service.mergePeerProgress(map[string]progress{
+			"": {SpecVersion: new(int64(1)), Cursor: peerCursor, UpdatedAt: env.Clock.Now(), MayHaveRetries: test.mayHaveRetries},
+		})
 		var sentIDs []string
-		w := &worker{definition: definition{SpecVersion: specVersion}, service: service}
+		w := &worker{definition: definition{SpecVersion: test.specVersion}, service: service}
 		w.ctx, w.cancel = context.WithCancel(t.Context())
 		w.cancel() // It then publishes no progress.
 		w.dispatcher = newDispatcher(t.Context(), func(_ context.Context, event *cluster.Event) error {
@@ -46,6 +50,6 @@ func TestReturnedGatewaySkipsOnlyWhatItsPeerDelivered(t *testing.T) {
 			w.queueDelivery(delivery)
 		}
 		w.dispatcher.wait()
-		require.Equal(t, expected, sentIDs)
+		require.Equal(t, test.expected, sentIDs)
 	}
 }

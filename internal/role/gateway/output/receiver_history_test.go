@@ -13,7 +13,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 const requestedDelay = 10 * time.Minute
@@ -32,19 +31,22 @@ func newUnconnectedService() *Service {
 		EncodeData: func(*cluster.Event) ([]byte, error) { return []byte("{}"), nil },
 	}
 	options.Clock, options.Logger = clock.New(), slog.New(slog.DiscardHandler)
-	return &Service{options: options, progress: map[string]progress{}, ownProgress: map[string]progress{}}
+	return &Service{
+		options: options, progress: map[string]progress{}, ownProgress: map[string]progress{},
+		histories: map[receiverID]*receiverHistory{},
+	}
 }
 
-func replaceWorker(t *testing.T, service *Service, previous *worker, url string, reply error) *worker {
+func replaceWorker(t *testing.T, service *Service, url string, reply error) *worker {
 	stored := definition{Name: "dispatch", ID: "id", Spec: api.OutputSpec{URL: url}}
-	w := newWorker(t.Context(), service, stored, stored.selectProgress(service.copyProgress()[stored.Name]), previous)
+	w := newWorker(t.Context(), service, stored, stored.selectProgress(service.copyProgress()[stored.Name]))
 	w.sender = fixedSender{reply: reply}
 	return w
 }
 
 // deferCamera returns a canceled worker whose receiver has just replied to camera "deferred" with requestedDelay.
 func deferCamera(t *testing.T) *worker {
-	w := replaceWorker(t, newUnconnectedService(), nil, "http://receiver", &backoff.RetryAfterError{Duration: requestedDelay})
+	w := replaceWorker(t, newUnconnectedService(), "http://receiver", &backoff.RetryAfterError{Duration: requestedDelay})
 	w.dispatcher.addMessage(&cluster.Event{Camera: "deferred"}, func() {})
 	time.Sleep(time.Second)
 	w.cancel()
@@ -62,12 +64,11 @@ func measureDelivery(w *worker, event *cluster.Event) time.Duration {
 func TestRetryAfterOutlivesTheWorkerForItsCameraAndURL(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		first := deferCamera(t)
-		require.Zero(t, measureDelivery(replaceWorker(t, first.service, first, "http://other", nil), &cluster.Event{Camera: "deferred"}))
-		second := replaceWorker(t, first.service, first, first.Spec.URL, nil)
+		require.Zero(t, measureDelivery(replaceWorker(t, first.service, "http://other", nil), &cluster.Event{Camera: "deferred"}))
+		second := replaceWorker(t, first.service, first.Spec.URL, nil)
 		require.Zero(t, measureDelivery(second, &cluster.Event{Camera: "other"}))
 		require.Equal(t, requestedDelay-time.Second, measureDelivery(second, &cluster.Event{Camera: "deferred"}))
-		_, isFailing := second.dispatcher.getState()
-		require.False(t, isFailing)
+		require.False(t, second.dispatcher.history.isDeferring())
 	})
 }
 
@@ -75,12 +76,10 @@ func TestRetryAfterOutlivesTheGateway(t *testing.T) {
 	var delay time.Duration
 	clocktest.Run(t, func(t *testing.T) {
 		first, successor := deferCamera(t), newUnconnectedService()
-		successor.mergeProgress(first.Name, first.service.copyProgress()[first.Name]) // as pollPeer does
-		delay = measureDelivery(replaceWorker(t, successor, nil, first.Spec.URL, nil), &cluster.Event{Camera: "deferred"})
+		successor.mergeRetryDelays(first.service.listRetryDelays()) // as pollPeer does
+		delay = measureDelivery(replaceWorker(t, successor, first.Spec.URL, nil), &cluster.Event{Camera: "deferred"})
 	})
-	knownbug.ExpectFailure(t, "retry-after-at-failover", func(t knownbug.T) {
-		require.GreaterOrEqual(t, delay, requestedDelay-time.Second)
-	})
+	require.GreaterOrEqual(t, delay, requestedDelay-time.Second)
 }
 
 func TestNextWorkerOmitsOnlyTheAlertsThatMatchAConfirmedOne(t *testing.T) {
@@ -88,11 +87,11 @@ func TestNextWorkerOmitsOnlyTheAlertsThatMatchAConfirmedOne(t *testing.T) {
 		newAlert := func(camera, node string) *cluster.Event {
 			return &cluster.Event{ID: camera + node, Camera: camera, Alert: &cluster.Alert{Node: node, Onset: 1}}
 		}
-		first := replaceWorker(t, newUnconnectedService(), nil, "http://receiver", nil)
+		first := replaceWorker(t, newUnconnectedService(), "http://receiver", nil)
 		require.True(t, first.addUnlessLinked(newAlert("confirmed", "owner")))
 		require.True(t, first.addUnlessLinked(newAlert("queued", "owner")))
 		measureDelivery(first, newAlert("confirmed", "owner"))
-		second := replaceWorker(t, first.service, first, first.Spec.URL, nil)
+		second := replaceWorker(t, first.service, first.Spec.URL, nil)
 		require.False(t, second.addUnlessLinked(newAlert("confirmed", "standby")))
 		require.True(t, second.addUnlessLinked(newAlert("queued", "standby")))
 	})

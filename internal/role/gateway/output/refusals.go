@@ -2,17 +2,11 @@ package output
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/eventlog"
@@ -20,14 +14,6 @@ import (
 
 // maxClockError is how much earlier than its event a gateway's clock can date a refusal.
 const maxClockError = time.Minute
-
-// refusal is the Data of a cluster.EventRefusal.
-type refusal struct {
-	api.OutputRefusal
-	OutputID string `json:"output_id"`
-	Event    []byte `json:"event"` // a cluster.Event in CBOR
-	key      eventlog.Key
-}
 
 // storeRefusal keeps event in the event group until an operator retries or dismisses it.
 func (w *worker) storeRefusal(event *cluster.Event, cause error) {
@@ -38,57 +24,12 @@ func (w *worker) storeRefusal(event *cluster.Event, cause error) {
 	if isStored {
 		return
 	}
-	encoded, _ := cbor.Marshal(event) // An event is plain data.
-	data, _ := json.Marshal(refusal{OutputID: w.ID, Event: encoded, OutputRefusal: api.OutputRefusal{
-		ID: messageID, Type: string(event.Type), Camera: event.Camera, EventTime: event.Time.Std(),
-		RefusedAt: now.Std(), Error: cause.Error(),
-	}})
-	stored := cluster.Event{Type: cluster.EventRefusal, ID: rand.Text(), Time: now, Data: data}
-	for w.service.options.Publisher.Store(w.ctx, stored) != nil && concurrency.Sleep(w.ctx, idleInterval) {
-		w.recordFailure(cause)
-	}
+	w.service.storeEntry(w.ctx, now, newStoredMessage(w.ID, event, now.Std(), cause.Error()))
 	w.updateProgress(func(current *progress) {
 		current.Status.RejectedCount++
 		current.Status.RefusedCount++
 		w.refusedIDs[messageID] = true
 	})
-}
-
-// readRefusals returns a page of the refusals of an output.
-func (s *Service) readRefusals(ctx context.Context, outputID string, options eventlog.ListOptions) ([]refusal,
-	*eventlog.Key, error) {
-	options.Type = cluster.EventRefusal
-	options.Labels = [][]eventlog.Label{{eventlog.MakeLabel(eventlog.OutputField, outputID)}}
-	page, err := s.options.Events.List(ctx, options)
-	var refusals []refusal
-	for _, event := range page.Events {
-		var decoded refusal
-		if err := json.Unmarshal(event.Data, &decoded); err != nil {
-			return nil, nil, fmt.Errorf("decode refusal %q: %w", event.ID, err)
-		}
-		if decoded.key = eventlog.GetKey(&event); decoded.OutputID == outputID {
-			refusals = append(refusals, decoded)
-		}
-	}
-	return refusals, page.Next, err
-}
-
-// visitRefusals passes each page of the worker's refusals in interval to visit, and returns false if ctx ends first.
-func (w *worker) visitRefusals(interval clock.Interval, visit func([]refusal)) bool {
-	for options := (eventlog.ListOptions{Interval: interval}); interval.Start < interval.End; {
-		refusals, next, err := w.service.readRefusals(w.ctx, w.ID, options)
-		if err != nil {
-			if !concurrency.Sleep(w.ctx, idleInterval) {
-				return false
-			}
-			continue
-		}
-		if visit(refusals); next == nil {
-			break
-		}
-		options.After = next
-	}
-	return w.ctx.Err() == nil
 }
 
 // processRefusals retries the refusals that the definition selects, and then counts those that remain.
@@ -97,14 +38,14 @@ func (w *worker) processRefusals() {
 	start := w.progress.ClearedBefore
 	w.mutex.Unlock()
 	retriedIDs := map[string]bool{}
-	if !w.visitRefusals(clock.Interval{Start: start, End: w.RetryBefore}, func(page []refusal) {
+	if !visitEntries(w.ctx, w.service, w.ID, clock.Interval{Start: start, End: w.RetryBefore}, func(page []storedMessage) {
 		w.retryRefusals(removeDuplicates(page, retriedIDs))
 	}) {
 		return
 	}
 	start = max(start, w.RetryBefore)
 	w.updateProgress(func(current *progress) { current.ClearedBefore = start })
-	if w.visitRefusals(clock.Interval{Start: start, End: w.startedAt}, func(page []refusal) {
+	if visitEntries(w.ctx, w.service, w.ID, clock.Interval{Start: start, End: w.startedAt}, func(page []storedMessage) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		for _, refused := range page {
@@ -116,7 +57,7 @@ func (w *worker) processRefusals() {
 }
 
 // removeDuplicates keeps the first refusal of each message that is not in seenIDs, and adds it to them.
-func removeDuplicates(refusals []refusal, seenIDs map[string]bool) (distinct []refusal) {
+func removeDuplicates(refusals []storedMessage, seenIDs map[string]bool) (distinct []storedMessage) {
 	for _, refused := range refusals {
 		if !seenIDs[refused.ID] {
 			seenIDs[refused.ID], distinct = true, append(distinct, refused)
@@ -125,21 +66,22 @@ func removeDuplicates(refusals []refusal, seenIDs map[string]bool) (distinct []r
 	return distinct
 }
 
-// retryRefusals returns when each of refusals that the output still selects is delivered, or has become a new refusal.
-func (w *worker) retryRefusals(refusals []refusal) {
+// retryRefusals returns when each of refusals that the output still selects is delivered, refused again or in
+// the retryQueue.
+func (w *worker) retryRefusals(refusals []storedMessage) {
 	finished := make(chan struct{}, len(refusals))
 	for _, refused := range refusals {
-		var event cluster.Event
-		if err := controlclient.Decoder.Unmarshal(refused.Event, &event); err != nil {
-			w.recordFailure(fmt.Errorf("decode refused message %s: %w", refused.ID, err))
+		event, err := refused.decodeEvent()
+		if err != nil {
+			w.recordFailure(err)
+		}
+		if err != nil || !w.isSelected(event) {
 			finished <- struct{}{}
 			continue
 		}
-		if !w.isSiteSelected(&event) || !slices.Contains(w.Spec.Types, string(event.Type)) {
-			finished <- struct{}{}
-			continue
-		}
-		w.dispatcher.queueMessage(pendingMessage{event: &event, isRefusal: true, finish: func() { finished <- struct{}{} }})
+		w.dispatcher.queueMessage(&pendingMessage{
+			event: event, isRetry: true, deadline: time.Now().Add(maxMemoryDuration), finish: func() { finished <- struct{}{} },
+		})
 	}
 	for range refusals {
 		select {
@@ -158,7 +100,7 @@ func (s *Service) ListRefusals(ctx context.Context, name string, after *eventlog
 		return nil, nil, err
 	}
 	start := max(s.getProgress(stored).ClearedBefore, stored.DismissBefore)
-	refusals, next, err := s.readRefusals(ctx, stored.ID,
+	refusals, next, err := s.listStoredMessages(ctx, stored.ID,
 		eventlog.ListOptions{Interval: clock.Interval{Start: start}, After: after, Limit: limit})
 	if err != nil {
 		return nil, nil, err
@@ -174,7 +116,7 @@ func (s *Service) ListRefusals(ctx context.Context, name string, after *eventlog
 
 // findListedIDs returns the messages of page that have another refusal from start up to after, on an earlier page.
 func (s *Service) findListedIDs(ctx context.Context, outputID string, start clock.Time, after *eventlog.Key,
-	page []refusal) (map[string]bool, error) {
+	page []storedMessage) (map[string]bool, error) {
 	isListed := map[string]bool{}
 	if after == nil || len(page) == 0 {
 		return isListed, nil
@@ -189,7 +131,7 @@ func (s *Service) findListedIDs(ctx context.Context, outputID string, start cloc
 		Limit:    api.MaxPageSize,
 	}
 	for options.Interval.Start < options.Interval.End {
-		earlier, next, err := s.readRefusals(ctx, outputID, options)
+		earlier, next, err := s.listStoredMessages(ctx, outputID, options)
 		for _, refused := range earlier {
 			if pageKeys[refused.key] {
 				return isListed, nil

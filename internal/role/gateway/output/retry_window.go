@@ -20,7 +20,7 @@ type retryWindow struct {
 }
 
 func newRetryWindow() *retryWindow {
-	return &retryWindow{firstWaiter: make(chan struct{}, 1), changed: make(chan struct{}, 1), size: maxSuspectCount}
+	return &retryWindow{firstWaiter: make(chan struct{}, 1), changed: make(chan struct{}, 1), size: retrySlotCount}
 }
 
 // acquireSlot returns false if timeout passes or ctx ends first.
@@ -56,7 +56,7 @@ func (w *retryWindow) tryAcquireSlot() bool {
 func (w *retryWindow) releaseSlot() { w.updateState(func() { w.inFlightCount-- }) }
 
 func (w *retryWindow) recordSuccess() {
-	w.updateState(func() { w.size = min(w.size+1, maxSuspectCount) })
+	w.updateState(func() { w.size = min(w.size+1, retrySlotCount) })
 }
 
 // recordTimeout opens the whole window if wasOvertaken: the receiver promptly confirmed a later attempt, so a queue did
@@ -64,7 +64,7 @@ func (w *retryWindow) recordSuccess() {
 func (w *retryWindow) recordTimeout(wasOvertaken bool) {
 	w.updateState(func() {
 		if w.size = max(w.size/2, 1); wasOvertaken {
-			w.size = maxSuspectCount
+			w.size = retrySlotCount
 		}
 	})
 }

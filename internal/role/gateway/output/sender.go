@@ -24,12 +24,6 @@ const (
 // errRejected marks a failure that is about one message, which repeating it does not cure.
 var errRejected = errors.New("the receiver rejected the message")
 
-// errProxyTimeout marks a reply that says no more than a timeout does.
-var errProxyTimeout = errors.New("the receiver's proxy got no reply")
-
-// errUnavailable marks a reply with which receivers shed load.
-var errUnavailable = errors.New("it is busy or unavailable")
-
 // message is one attempt to deliver an event.
 type message struct {
 	id, eventType, site, camera string

@@ -1,9 +1,10 @@
 // Package output delivers events to webhooks and MQTT brokers, at least once.
 //
-// An output has no durable queue of its own: it is a cursor in the event feed, whose events the event
-// group stores. One gateway delivers, with a separate worker for each output. The others poll it
-// for the cursors and take over when it stops answering, which needs no control node. The cursors are
-// also checkpointed in the control state, for the case that every gateway restarts.
+// An output is a cursor in the event feed, and a queue of the messages that were still undelivered after a
+// minute. The event group stores both the events and that queue. One gateway delivers, with a separate
+// worker for each output. The others poll it for the cursors and take over when it stops answering, which
+// needs no control node. The cursors are also checkpointed in the control state, for the case that every
+// gateway restarts.
 package output
 
 import (
@@ -58,12 +59,14 @@ type Service struct {
 	// ownProgress is the latest of this gateway's workers, and peerProgress the latest of another's. They differ from
 	// progress after two gateways have delivered at once.
 	ownProgress, peerProgress map[string]progress
+	histories                 map[receiverID]*receiverHistory
 }
 
 // NewService returns a service that delivers once Run is called.
 func NewService(options Options, control *controlclient.Client) *Service {
 	s := &Service{options: options, control: control, progress: map[string]progress{}}
 	s.ownProgress, s.peerProgress = map[string]progress{}, map[string]progress{}
+	s.histories = map[receiverID]*receiverHistory{}
 	s.isCutOff = s.mayHaveSuccessor
 	getProgressMethod.Handle(options.Server, rpc.FromGateway, s.reportProgress)
 	options.Metrics.MustRegister(collector{s})
@@ -83,6 +86,7 @@ func (s *Service) Run(ctx context.Context) {
 		for _, byName := range []map[string]progress{s.progress, s.ownProgress, s.peerProgress} {
 			pruneProgress(byName, definitions)
 		}
+		s.pruneHistories(definitions)
 		s.mutex.Unlock()
 		s.isDelivering.Store(len(definitions) > 0 && s.shouldDeliver(ctx))
 		if !s.isDelivering.Load() {
@@ -95,7 +99,7 @@ func (s *Service) Run(ctx context.Context) {
 				delete(workers, stored.Name)
 				continue
 			}
-			started := newWorker(ctx, s, stored, s.getProgress(stored), workers[stored.Name])
+			started := newWorker(ctx, s, stored, s.getProgress(stored))
 			current[stored.Name] = started
 			group.Go(started.run)
 		}
@@ -105,6 +109,8 @@ func (s *Service) Run(ctx context.Context) {
 		workers = current
 	}
 }
+
+func (s *Service) canStoreRetries() bool { return true }
 
 // TestOutput sends one message of type test from this gateway, without retries.
 func (s *Service) TestOutput(ctx context.Context, name string) error {

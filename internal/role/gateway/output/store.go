@@ -33,19 +33,23 @@ type definition struct {
 	// ID distinguishes the output from a deleted one of the same name.
 	ID   string
 	Spec api.OutputSpec
-	// SpecVersion counts the changes of Spec, and FirstCursor is the output's position when it got this one.
-	SpecVersion int64
-	FirstCursor string
+	// SpecVersion counts the changes of Spec, and FirstCursor and FirstRetryStart are the output's position when it got this one.
+	SpecVersion     int64
+	FirstCursor     string
+	FirstRetryStart clock.Time `json:",omitempty"`
 	// The refusals before RetryBefore are sent again, and those before DismissBefore are given up.
 	RetryBefore, DismissBefore clock.Time
+	// DismissRetriesBefore gives up the messages that entered the retryQueue before it.
+	DismissRetriesBefore clock.Time `json:",omitempty"`
 	// HasNamedStatus selects the MQTT topic PREFIX/output_status/NAME, because another output has PREFIX/status.
 	HasNamedStatus bool `json:",omitempty"`
 
 	revision int64
 }
 
-// progress says that every event up to Cursor that one version of the spec selects was delivered. That is true
-// whichever gateway wrote it, so it needs no lock: an old or overwritten one only repeats deliveries.
+// progress says that every event up to Cursor that one version of the spec selects was delivered, or is in the
+// retryQueue from RetryStart on. That is true whichever gateway wrote it, so it needs no lock: an old or overwritten
+// one only repeats deliveries.
 type progress struct {
 	SpecVersion *int64           `cbor:"SpecVersion,omitempty"` // nil from a release without versions
 	OutputID    string           `cbor:"OutputID"`
@@ -54,6 +58,9 @@ type progress struct {
 	Status      api.OutputStatus `cbor:"Status"`
 	// ClearedBefore is the time before which every refusal was retried or dismissed.
 	ClearedBefore clock.Time `cbor:"ClearedBefore,omitempty"`
+	RetryStart    clock.Time `cbor:"RetryStart,omitempty"`
+	// MayHaveRetries is false if every event up to Cursor has left the retryQueue.
+	MayHaveRetries bool `cbor:"MayHaveRetries,omitempty"`
 }
 
 func decodeDefinition(document controlclient.Document) (decoded definition, valid bool) {
@@ -144,7 +151,8 @@ func (s *Service) prepareDefinition(ctx context.Context, name string, spec api.O
 			return stored, "", err
 		}
 	} else {
-		stored.FirstCursor = s.getProgress(stored).Cursor
+		current := s.getProgress(stored)
+		stored.FirstCursor, stored.FirstRetryStart = current.Cursor, current.RetryStart
 		stored.SpecVersion++
 	}
 	previousSecret = stored.Spec.Secret
@@ -214,10 +222,10 @@ func (s *Service) getProgress(stored definition) progress {
 // a change passes the events that only the new spec selects.
 func (d *definition) selectProgress(candidates ...progress) progress {
 	slices.SortStableFunc(candidates, func(a, b progress) int { return cmp.Compare(a.UpdatedAt, b.UpdatedAt) })
-	newest := progress{OutputID: d.ID, Cursor: d.FirstCursor}
+	newest := progress{OutputID: d.ID, Cursor: d.FirstCursor, RetryStart: d.FirstRetryStart}
 	for _, candidate := range candidates {
 		if candidate.SpecVersion != nil && *candidate.SpecVersion < d.SpecVersion {
-			candidate.Cursor = newest.Cursor
+			candidate.Cursor, candidate.RetryStart = newest.Cursor, newest.RetryStart
 		}
 		if candidate.OutputID == d.ID {
 			newest = candidate

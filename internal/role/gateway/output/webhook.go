@@ -84,10 +84,6 @@ func (w *webhookSender) sendMessage(ctx context.Context, outgoing message) error
 	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge,
 		status == http.StatusUnprocessableEntity:
 		err = fmt.Errorf("%w with HTTP %d", errRejected, status)
-	case status == http.StatusBadGateway, status == http.StatusGatewayTimeout:
-		err = fmt.Errorf("%w: HTTP %d", errProxyTimeout, status)
-	case status == http.StatusTooManyRequests, status == http.StatusServiceUnavailable:
-		err = fmt.Errorf("the receiver replied with HTTP %d: %w", status, errUnavailable)
 	default:
 		err = fmt.Errorf("the receiver replied with HTTP %d", status)
 	}

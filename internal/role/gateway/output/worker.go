@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ type worker struct {
 	service     *Service
 	sender      sender
 	dispatcher  *dispatcher
+	retryQueue  *retryQueue
 	ctx         context.Context
 	cancel      context.CancelFunc
 	startedAt   clock.Time
@@ -40,7 +42,7 @@ type worker struct {
 
 	mutex    sync.Mutex
 	progress progress
-	// unfinished has, for each event of the feed that is neither delivered nor refused, the cursor before it.
+	// unfinished has, for each event of the feed that is still in the dispatcher, the cursor before it.
 	unfinished list.List
 	// readCursor is the cursor after everything that was read from the feed.
 	readCursor      string
@@ -50,8 +52,7 @@ type worker struct {
 	refusedIDs map[string]bool
 }
 
-// newWorker takes the worker that it replaces, or nil.
-func newWorker(ctx context.Context, service *Service, stored definition, start progress, previous *worker) *worker {
+func newWorker(ctx context.Context, service *Service, stored definition, start progress) *worker {
 	w := &worker{
 		definition: stored, service: service, sender: newSender(stored),
 		progress: start, startedAt: service.options.Clock.Now(), refusedIDs: map[string]bool{},
@@ -59,8 +60,11 @@ func newWorker(ctx context.Context, service *Service, stored definition, start p
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.logThrottle.Interval, w.readCursor = errorLogInterval, w.progress.Cursor
 	w.dispatcher = newDispatcher(w.ctx, w.sendEvent, w.storeRefusal)
-	if previous != nil && previous.ID == stored.ID && previous.Spec.URL == stored.Spec.URL {
-		w.dispatcher.history = previous.dispatcher.history
+	w.dispatcher.history = service.getHistory(stored.getReceiverID())
+	w.retryQueue = &retryQueue{
+		listID: stored.ID + retryQueueSuffix, store: service, dispatcher: w.dispatcher, clock: service.options.Clock,
+		isObsolete: w.isObsolete, canStore: service.canStoreRetries, unreadStart: start.RetryStart,
+		loadedIDs: map[string]bool{},
 	}
 	// An alert that was only queued is read again, and must not suppress a linked one if the output no longer selects it.
 	w.recentAlerts = w.dispatcher.history.copyConfirmedAlerts()
@@ -73,7 +77,6 @@ func newWorker(ctx context.Context, service *Service, stored definition, start p
 
 // updateProgress applies change, which may be nil, and publishes the worker's state.
 func (w *worker) updateProgress(change func(*progress)) {
-	pendingCount, isFailing := w.dispatcher.getState()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.ctx.Err() != nil { // A canceled worker has skipped deliveries, so its cursor must not advance.
@@ -86,9 +89,13 @@ func (w *worker) updateProgress(change func(*progress)) {
 	if oldest := w.unfinished.Front(); oldest != nil {
 		w.progress.Cursor = oldest.Value.(string)
 	}
+	// A message enters the retryQueue before it leaves unfinished, so this state covers the cursor.
+	stored := w.retryQueue.getState()
+	pendingCount, retryCount := w.dispatcher.getCounts()
+	w.progress.RetryStart, w.progress.MayHaveRetries = stored.start, !stored.isEmpty
 	status := &w.progress.Status
-	status.PendingCount, status.Protocol = pendingCount, w.sender.getProtocol()
-	if !isFailing && w.connectionError == nil {
+	status.PendingCount, status.Protocol = pendingCount+stored.unreadCount, w.sender.getProtocol()
+	if retryCount+stored.unreadCount == 0 && w.connectionError == nil && !w.dispatcher.history.isDeferring() {
 		status.FailingSince = nil
 	} else if status.FailingSince == nil {
 		status.FailingSince = new(w.progress.UpdatedAt.Std())
@@ -104,6 +111,7 @@ func (w *worker) run() {
 	defer tasks.Wait()
 	tasks.Go(w.maintainConnection)
 	tasks.Go(w.processRefusals)
+	tasks.Go(func() { w.retryQueue.run(w.ctx) })
 	filter := feed.Filter{IsOrdered: true, IsPinned: true}
 	for _, eventType := range w.Spec.Types {
 		filter.Types = append(filter.Types, cluster.EventType(eventType))
@@ -159,6 +167,15 @@ func (w *worker) isSiteSelected(event *cluster.Event) bool {
 	return !hasSite || len(w.Spec.Sites) == 0 || slices.Contains(w.Spec.Sites, w.service.options.GetSite(event))
 }
 
+func (w *worker) isSelected(event *cluster.Event) bool {
+	return w.isSiteSelected(event) && slices.Contains(w.Spec.Types, string(event.Type))
+}
+
+func (w *worker) isObsolete(entry storedMessage, event *cluster.Event) bool {
+	return clock.FromStd(entry.RefusedAt) < w.DismissRetriesBefore || !w.isSelected(event) ||
+		w.service.IsSilenced(w.ctx, event)
+}
+
 func (w *worker) queueDelivery(delivery feed.Delivery) {
 	event := delivery.Event
 	isSelected := w.isSiteSelected(event)
@@ -168,8 +185,9 @@ func (w *worker) queueDelivery(delivery feed.Delivery) {
 	defer w.mutex.Unlock()
 	if isNeeded {
 		element := w.unfinished.PushBack(w.readCursor)
-		w.dispatcher.queueMessage(pendingMessage{
-			event: event, finish: func() { w.updateProgress(func(*progress) { w.unfinished.Remove(element) }) },
+		w.dispatcher.queueMessage(&pendingMessage{
+			event: event, deadline: time.Now().Add(maxMemoryDuration),
+			finish: func() { w.updateProgress(func(*progress) { w.unfinished.Remove(element) }) },
 			isUnneeded: func() bool {
 				return w.service.isDeliveredByPeer(&w.definition, delivery) ||
 					mayBeSilenced && w.service.confirmSilenced(w.ctx, event)
@@ -194,7 +212,7 @@ func (w *worker) addUnlessLinked(event *cluster.Event) bool {
 
 func (w *worker) sendEvent(ctx context.Context, event *cluster.Event) error {
 	if err := w.encodeAndSend(ctx, event); err != nil {
-		w.recordFailure(err)
+		w.recordFailure(fmt.Errorf("%w (message %s, of type %s)", err, makeMessageID(event), event.Type))
 		return err
 	}
 	if event.Alert != nil {

@@ -84,14 +84,14 @@ func TestRetryOmitsRefusalsThatTheOutputNoLongerSelects(t *testing.T) {
 		GetSite: func(event *cluster.Event) string { return event.Camera },
 	}}}
 	w.Spec = api.OutputSpec{Sites: []string{"A"}, Types: []string{api.EventAlert}}
-	var refusals []refusal
+	var refusals []storedMessage
 	for _, event := range []cluster.Event{
 		{ID: "selected", Camera: "A", Type: cluster.EventAlert}, {ID: "site", Camera: "B", Type: cluster.EventAlert},
 		{ID: "type", Camera: "A", Type: cluster.EventAlertUpdate},
 	} {
 		encoded, err := cbor.Marshal(event)
 		require.NoError(t, err)
-		refusals = append(refusals, refusal{Event: encoded})
+		refusals = append(refusals, storedMessage{Event: encoded})
 	}
 	sentIDs := make(chan string, len(refusals))
 	w.dispatcher = newDispatcher(t.Context(), func(_ context.Context, event *cluster.Event) error {
@@ -137,7 +137,7 @@ func TestCutOffGatewayDoesNotReconnectWithoutAnEvent(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		service, receiver, healTime := newUnconnectedService(), &countingSender{}, time.Now().Add(time.Minute)
 		service.isCutOff = func() bool { return time.Now().Before(healTime) }
-		w := replaceWorker(t, service, nil, "http://receiver", nil)
+		w := replaceWorker(t, service, "http://receiver", nil)
 		w.sender = receiver
 		go w.maintainConnection()
 		time.Sleep(time.Until(healTime) - idleInterval/2)
