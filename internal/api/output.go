@@ -30,7 +30,7 @@ type OutputStatus struct {
 	DeliveredCount  uint64     `json:"delivered_count" cbor:"delivered_count"`
 	RejectedCount   uint64     `json:"rejected_count" doc:"All refusals since the output was created." cbor:"rejected_count"`
 	RefusedCount    uint64     `json:"refused_count" doc:"Refused events that wait to be retried or dismissed." cbor:"refused_count"`
-	PendingCount    int        `json:"pending_count" doc:"Events that are being sent or wait in memory." cbor:"pending_count"`
+	PendingCount    int        `json:"pending_count" doc:"Events that are being sent, or wait for a first attempt or a retry." cbor:"pending_count"`
 	Protocol        string     `json:"protocol,omitempty" doc:"MQTT 5 or MQTT 3.1.1. Only the former reports a denied topic." cbor:"protocol,omitempty"`
 	LastDeliveredAt *time.Time `json:"last_delivered_at" cbor:"last_delivered_at"`
 	FailingSince    *time.Time `json:"failing_since" doc:"Null unless deliveries are being retried." cbor:"failing_since"`

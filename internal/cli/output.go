@@ -160,11 +160,18 @@ func (c *outputRetryCommand) Run(ctx context.Context, s *Session) error {
 	return s.printResult(map[string]string{"retrying": c.Name}, "The events that %s refused are being sent again.", c.Name)
 }
 
-type outputDismissCommand struct{ OutputArgument }
+type outputDismissCommand struct {
+	OutputArgument
+	Retries bool `help:"Instead give up the events that have been retried for over a minute."`
+}
 
 func (c *outputDismissCommand) Run(ctx context.Context, s *Session) error {
-	if err := s.DismissOutputRefusals(ctx, c.Name); err != nil {
+	dismiss, message := s.DismissOutputRefusals, "Dismissed the events that %s refused."
+	if c.Retries {
+		dismiss, message = s.DismissOutputRetries, "Dismissed the events that %s has not accepted for over a minute."
+	}
+	if err := dismiss(ctx, c.Name); err != nil {
 		return err
 	}
-	return s.printResult(map[string]string{"dismissed": c.Name}, "Dismissed the events that %s refused.", c.Name)
+	return s.printResult(map[string]string{"dismissed": c.Name}, message, c.Name)
 }

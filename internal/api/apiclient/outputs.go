@@ -42,3 +42,8 @@ func (c *Client) RetryOutputRefusals(ctx context.Context, name string) error {
 func (c *Client) DismissOutputRefusals(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, BuildPath("outputs", name, "refusals"), nil, nil, nil)
 }
+
+// DismissOutputRetries gives up the events that an output has been retrying for over a minute.
+func (c *Client) DismissOutputRetries(ctx context.Context, name string) error {
+	return c.Call(ctx, http.MethodDelete, BuildPath("outputs", name, "retries"), nil, nil, nil)
+}

@@ -44,6 +44,10 @@ func (r outputRoutes) addRoutes(routes *router) {
 		"Give up the refused events"), func(call *request, input *OutputPath) (*noContent, error) {
 		return nil, r.service.DismissRefusals(call, input.Name)
 	})
+	addRoute(routes, declare("dismiss_output_retries", http.MethodDelete, "/outputs/{name}/retries",
+		"Give up the events that have been retried for over a minute"), func(call *request, input *OutputPath) (*noContent, error) {
+		return nil, r.service.DismissRetries(call, input.Name)
+	})
 }
 
 // OutputPath names one output.

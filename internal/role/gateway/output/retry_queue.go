@@ -189,5 +189,8 @@ func (q *retryQueue) loadEntry(entry storedMessage) {
 
 // DismissRetries gives up the messages in an output's retryQueue.
 func (s *Service) DismissRetries(ctx context.Context, name string) error {
+	if err := s.control.RequireClusterVersion(cluster.FormatVersion3, "dismissing retries"); err != nil {
+		return err
+	}
 	return s.updateDefinition(ctx, name, func(stored *definition) { stored.DismissRetriesBefore = s.options.Clock.Now() })
 }

@@ -110,7 +110,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-func (s *Service) canStoreRetries() bool { return true }
+func (s *Service) canStoreRetries() bool { return s.control.HasClusterVersion(cluster.FormatVersion3) }
 
 // TestOutput sends one message of type test from this gateway, without retries.
 func (s *Service) TestOutput(ctx context.Context, name string) error {
