@@ -2,7 +2,8 @@ TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 export FAIRCAM_ONNXRUNTIME_LIBRARY ?= $(TOOLS)/onnxruntime/lib/libonnxruntime.so
 
-.PHONY: benchmark-age benchmark-footage build reference tools test lint test-simulation
+.PHONY: benchmark-age benchmark-footage build compile-tests reference tools lint
+.PHONY: test test-audit test-packages test-scenarios test-simulation
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -14,13 +15,27 @@ include web.mk dist.mk
 
 # -parallel bounds the in-process clusters of one test binary; see journal/test-reliability.md.
 GO_TEST := FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -race -parallel 4 -timeout 60m
-# These packages judge the promises' time limits on real processes, so nothing runs beside them.
+# These packages judge the promises' time limits on real processes, so each has CPUs of its own.
 CLUSTER_PACKAGES := ./test/cameras ./scenarios ./test/audit
+# These take longest, so they start first.
+SLOW_PACKAGES := ./internal/role/capture ./internal/role/control ./internal/role/gateway
 
-test: tools build web-test
-	$(GO_TEST) -p 3 $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES))")
-	go test ./internal/role/control/planner # its large simulations skip under -race
-	$(GO_TEST) -p 1 $(CLUSTER_PACKAGES)
+# Compiling fills the page cache with unwritten data, which would delay the tests' fsyncs.
+compile-tests: tools build $(WEB_MODULES)
+	go list -race -test -deps -export ./... >/dev/null
+
+test: compile-tests
+	sync
+	scripts/run-side-by-side 9 'make test-scenarios' 5 'make test-audit' 6 'make -o tools -o build web-test' 10 'make test-packages'
+
+test-scenarios:
+	$(GO_TEST) ./scenarios
+
+test-audit:
+	$(GO_TEST) -p 1 ./test/audit ./test/cameras
+
+test-packages:
+	$(GO_TEST) -p 6 $(SLOW_PACKAGES) $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES) $(SLOW_PACKAGES))")
 
 # Ages the event store, the video store and the control state to 400 days, and fails if a cost doubles after day 30.
 benchmark-age:
@@ -40,7 +55,8 @@ lint: tools web-lint web-check-bundle
 	shellcheck .ci/run scripts/* deploy/debian/postinst deploy/debian/prerm
 
 # The race detector makes the single-threaded simulations 20 times slower and has nothing to find in them.
-test-simulation:
+test-simulation: tools
+	go test ./internal/role/control/planner # its large simulations skip under -race
 	go test ./internal/videolog/protocol -seeds 2000
 	go test ./internal/role/capture/analysis -run 'HealthyOwners|StandbyAlertsWhen|StandbyOnSlow' -seeds 2000
 	scripts/run-seeds internal/role/control DeletionSimulationKeeps 2000
