@@ -42,8 +42,10 @@ func (p *nodesetPolicy) preferOldestVideo(subset []placement.Member) []placement
 	}
 	subset = slices.Clone(subset)
 	for index := range subset {
-		capacity := &subset[index].Node.Capacity
-		capacity.IsFull = capacity.IsFull && !slices.Contains(names, subset[index].Node.Name)
+		if member := &subset[index]; slices.Contains(names, member.Node.Name) {
+			member.Node = new(*member.Node)
+			member.Node.Capacity.IsFull = false
+		}
 	}
 	return subset
 }

@@ -2,6 +2,8 @@ package control
 
 import (
 	"maps"
+	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/placement"
@@ -11,6 +13,9 @@ import (
 type layout struct {
 	*placement.Topology
 	recordSubsets map[string][]placement.Member
+	// permanentLimits is the result of computePermanentLimits under permanentRetention, or nil.
+	permanentLimits    placement.Limits
+	permanentRetention time.Duration
 }
 
 func (s *stateStore) getLayout() *layout {
@@ -23,7 +28,12 @@ func (s *stateStore) getLayout() *layout {
 // computePermanentLimits returns the admission limits, without holds, as if the nodes that are down or draining had
 // returned.
 func (s *stateStore) computePermanentLimits() placement.Limits {
-	return placement.NewTopology(s.listPermanentNodes()).ComputeLimits(s.header.Settings.Retention)
+	layout, retention := s.getLayout(), s.header.Settings.Retention
+	if layout.permanentLimits == nil || layout.permanentRetention != retention {
+		layout.permanentLimits = placement.NewTopology(s.listPermanentNodes()).ComputeLimits(retention)
+		layout.permanentRetention = retention
+	}
+	return slices.Clone(layout.permanentLimits)
 }
 
 // listPermanentNodes returns the nodes as if those that are down or draining had returned.
@@ -37,4 +47,11 @@ func (s *stateStore) listPermanentNodes() map[string]cluster.Node {
 		nodes[name] = node
 	}
 	return nodes
+}
+
+func (l *layout) getRecordSubset(writer string) []placement.Member {
+	if l.recordSubsets[writer] == nil {
+		l.recordSubsets[writer] = l.GetRecordSubset(writer)
+	}
+	return l.recordSubsets[writer]
 }

@@ -19,6 +19,9 @@ const (
 	// These bound the epochs that one scan marks as outdated, because of a member and for balance.
 	maxRenewals          = 200
 	maxBalancingRenewals = 20
+	// maxProposals bounds the nodesets that one scan computes for each of those purposes, and thereby the time for which it
+	// delays a failover. The order of a map's iteration gives the next scan other cameras.
+	maxProposals = 1000
 )
 
 // nodesetPolicy chooses the nodesets of new epochs, and marks the open epochs that would get a better one.
@@ -38,24 +41,24 @@ type nodesetPolicy struct {
 func (p *nodesetPolicy) markOutdatedNodesets() {
 	usable := p.listUsableRecordNodes()
 	for _, name := range p.findNodesWithOldestVideo() {
-		node := usable[name]
-		node.Capacity.IsFull = false
-		usable[name] = node
+		usable[name] = new(*usable[name])
+		usable[name].Capacity.IsFull = false
 	}
 	best := rateNodeset(slices.Collect(maps.Keys(usable)), usable)
 	best.memberCount, best.pairCount = min(best.memberCount, p.config.NodesetSize),
 		min(best.memberCount, placement.CopyCount)
 	isStable := p.areRecordNodesStable()
 	canSpan := isStable && !p.isOneDomainAllowed() && placement.CountDomains(p.store.getLayout().ListWritableNodes()) > 1
-	markedCount, pendingCount := 0, 0
+	markedCount, pendingCount, remainingProposals := 0, 0, maxProposals
+	isOneDomainAllowed := p.isOneDomainAllowed()
 	for _, camera := range p.store.cameras {
 		epoch, exists := camera.GetLatestEpoch()
 		switch {
 		case !exists || epoch.Seal != nil || camera.RemovedAt != 0:
 		case epoch.Outdated:
 			pendingCount++
-		case p.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && p.isOneDomainAllowed(),
-			markedCount < maxRenewals && (p.hasBetterNodeset(camera, &epoch, usable, best) ||
+		case p.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && isOneDomainAllowed,
+			markedCount < maxRenewals && (p.hasBetterNodeset(camera, &epoch, usable, best, &remainingProposals) ||
 				canSpan && p.needsSpanningEpoch(&epoch)):
 			p.markOutdated(camera.ID, epoch.Number)
 			markedCount++
@@ -67,14 +70,14 @@ func (p *nodesetPolicy) markOutdatedNodesets() {
 }
 
 // listUsableRecordNodes returns the writable record nodes, and the active ones that may be restarting.
-func (p *nodesetPolicy) listUsableRecordNodes() map[string]cluster.Node {
-	usable := map[string]cluster.Node{}
+func (p *nodesetPolicy) listUsableRecordNodes() map[string]*cluster.Node {
+	usable := map[string]*cluster.Node{}
 	for _, node := range p.store.getLayout().ListWritableNodes() {
-		usable[node.Name] = node
+		usable[node.Name] = new(node)
 	}
 	for _, node := range p.store.getLayout().ListNodes(cluster.RoleRecord) {
 		if node.State == cluster.NodeActive && node.DownSince != 0 && p.clock.Now().Sub(node.DownSince) < memberDownTimeout {
-			usable[node.Name] = node
+			usable[node.Name] = new(node)
 		}
 	}
 	return usable
@@ -102,7 +105,7 @@ func (p *nodesetPolicy) needsSpanningEpoch(epoch *cluster.Epoch) bool {
 // domains up to placement.SpreadDomainCount. spaceCount counts the domains that have space, up to placement.CopyCount.
 type nodesetRating struct{ memberCount, pairCount, domainCount, spaceCount int }
 
-func rateNodeset(nodeset []string, usable map[string]cluster.Node) (rating nodesetRating) {
+func rateNodeset(nodeset []string, usable map[string]*cluster.Node) (rating nodesetRating) {
 	machines, domains := make([]string, 0, placement.MaxNodesetSize), make([]string, 0, placement.MaxNodesetSize)
 	var domainWithSpace string
 	for index, member := range nodeset {
@@ -130,16 +133,19 @@ func (r nodesetRating) exceedsInAnyCount(other nodesetRating) bool {
 		r.spaceCount > other.spaceCount
 }
 
-func (p *nodesetPolicy) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usable map[string]cluster.Node,
-	best nodesetRating) bool {
+func (p *nodesetPolicy) hasBetterNodeset(camera *cluster.Camera, epoch *cluster.Epoch, usable map[string]*cluster.Node,
+	best nodesetRating, remainingProposals *int) bool {
 	current := rateNodeset(epoch.Nodeset, usable)
 	if current.memberCount < len(epoch.Nodeset) && slices.ContainsFunc(epoch.Nodeset, func(member string) bool {
 		return p.store.nodes[member].IsLeaving()
 	}) {
 		return true
 	}
-	return best.exceedsInAnyCount(current) &&
-		rateNodeset(p.chooseNodeset(camera, epoch.Owner), usable).exceedsInAnyCount(current)
+	if !best.exceedsInAnyCount(current) || *remainingProposals == 0 {
+		return false
+	}
+	*remainingProposals--
+	return rateNodeset(p.chooseNodeset(camera, epoch.Owner), usable).exceedsInAnyCount(current)
 }
 
 // areRecordNodesStable reports whether no record node has just started, or is about to return.
@@ -155,14 +161,26 @@ func (p *nodesetPolicy) areRecordNodesStable() bool {
 
 func (p *nodesetPolicy) rebalanceNodesets() {
 	imbalance := p.store.load.GetRecordImbalance(p.store.getLayout().Topology)
-	markedCount := 0
+	if len(imbalance) == 0 {
+		return
+	}
+	reachesDeficit := map[string]bool{} // by writer
+	for _, writer := range p.store.getLayout().ListNodes(cluster.RoleCapture) {
+		reachesDeficit[writer.Name] = slices.ContainsFunc(p.store.getLayout().getRecordSubset(writer.Name),
+			func(member placement.Member) bool { return imbalance[member.Node.Name] < 0 })
+	}
+	hasExcess := func(member string) bool { return imbalance[member] > 0 }
+	markedCount, proposalCount := 0, 0
 	for _, camera := range p.store.cameras {
-		if len(imbalance) == 0 || markedCount == maxBalancingRenewals {
+		if markedCount == maxBalancingRenewals || proposalCount == maxProposals {
 			return
 		}
 		epoch, _ := camera.GetLatestEpoch()
-		if p.isSettled(camera) && imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset,
-			p.chooseNodeset(camera, epoch.Owner)) {
+		if !reachesDeficit[epoch.Owner] && !slices.ContainsFunc(epoch.Nodeset, hasExcess) || !p.isSettled(camera) {
+			continue
+		}
+		proposalCount++
+		if imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset, p.chooseNodeset(camera, epoch.Owner)) {
 			p.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}
@@ -184,9 +202,6 @@ func (p *nodesetPolicy) isSettled(camera *cluster.Camera) bool {
 }
 
 func (p *nodesetPolicy) chooseNodeset(camera *cluster.Camera, writer string) []string {
-	layout := p.store.getLayout()
-	if layout.recordSubsets[writer] == nil {
-		layout.recordSubsets[writer] = layout.GetRecordSubset(writer)
-	}
-	return p.store.load.ChooseNodeset(camera, writer, p.preferOldestVideo(layout.recordSubsets[writer]), p.config.NodesetSize)
+	subset := p.store.getLayout().getRecordSubset(writer)
+	return p.store.load.ChooseNodeset(camera, writer, p.preferOldestVideo(subset), p.config.NodesetSize)
 }

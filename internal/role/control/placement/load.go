@@ -104,8 +104,12 @@ func NewLoad() *Load {
 
 // ReplaceCamera accounts for a change from previous to next. Either may be nil.
 func (l *Load) ReplaceCamera(previous, next *cluster.Camera) {
-	l.addCamera(previous, -1)
-	l.addCamera(next, 1)
+	var keptCount int
+	if previous != nil && next != nil {
+		keptCount = cluster.CountEqualEpochs(previous.Epochs, next.Epochs)
+	}
+	l.addCamera(previous, keptCount, -1)
+	l.addCamera(next, keptCount, 1)
 }
 
 // GetOwnedCount returns the number of admitted cameras whose Owner is name.
@@ -121,14 +125,18 @@ func (l *Load) IsOnlySpare(name string) bool { return l.recordBytes[name] == 0 }
 // GetEpochCount returns the number of epochs whose nodeset includes a record node.
 func (l *Load) GetEpochCount(name string) int { return int(l.epochCounts[name]) }
 
-func (l *Load) addCamera(camera *cluster.Camera, sign int64) {
+// addCamera leaves the first keptCount epochs out of epochCounts.
+func (l *Load) addCamera(camera *cluster.Camera, keptCount int, sign int64) {
 	if camera == nil {
 		return
 	}
 	dependencies := map[string]bool{camera.Owner: true}
-	for _, epoch := range camera.Epochs {
+	for index := range camera.Epochs {
+		epoch := &camera.Epochs[index]
 		for _, member := range epoch.Nodeset {
-			l.epochCounts.add(member, sign)
+			if index >= keptCount {
+				l.epochCounts.add(member, sign)
+			}
 			if epoch.Seal == nil && !epoch.Import {
 				dependencies[member], dependencies[epoch.Owner] = true, true
 			}

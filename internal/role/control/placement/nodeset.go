@@ -25,46 +25,71 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 	l.addRecordLoad(camera, -1) // The new epoch replaces the current one.
 	defer l.addRecordLoad(camera, 1)
 	halfDemand := float64(GetDemand(&camera.Spec).MainBytesPerSecond) / 2
-	remaining := make([]*Member, len(subset))
-	for index := range subset {
-		remaining[index] = &subset[index]
+	remaining := make([]candidate, len(subset))
+	for index, member := range subset {
+		remaining[index] = l.newCandidate(camera.ID, writer, member, halfDemand)
 	}
-	var nodeset []string
+	nodeset := make([]string, 0, size)
 	var hasDownMember bool
-	memberCounts := map[string]int{} // by failure domain
-	domainsWithSpace := map[string]bool{}
+	var domainsWithSpace []string
 	for len(nodeset) < size && len(remaining) > 0 {
-		var best *cluster.Node
+		var best candidate
 		var bestRank memberRank
-		for _, member := range remaining {
-			node := &member.Node
+		for index := range remaining {
+			next := &remaining[index]
 			rank := memberRank{
-				domainMemberCount: memberCounts[node.GetFailureDomain()], lastAlive: cmp.Or(node.DownSince, clock.MaxTime),
-				load: l.computeMemberLoad(writer, nodeset, member, halfDemand), hash: hashNames(camera.ID, node.Name),
+				domainMemberCount: next.domainMemberCount, lastAlive: cmp.Or(next.Node.DownSince, clock.MaxTime),
+				load: l.computeMemberLoad(nodeset, next, halfDemand), hash: next.hash,
 			}
 			if len(nodeset) >= CopyCount && len(domainsWithSpace) < CopyCount &&
-				(node.Capacity.IsFull || domainsWithSpace[node.GetFailureDomain()]) {
+				(next.Node.Capacity.IsFull || slices.Contains(domainsWithSpace, next.domain)) {
 				rank.spacePenalty = 1
 			}
-			if member.Share == 0 {
+			if next.Share == 0 {
 				rank.domainMemberCount = size
 			}
-			if best == nil || rank.compare(bestRank) < 0 {
-				best, bestRank = node, rank
+			if index == 0 || rank.compare(bestRank) < 0 {
+				best, bestRank = *next, rank
 			}
 		}
-		remaining = slices.DeleteFunc(remaining, func(member *Member) bool { return member.Node.Machine == best.Machine })
+		remaining = slices.DeleteFunc(remaining, func(other candidate) bool { return other.Node.Machine == best.Node.Machine })
 		// Two members that are down could be a write quorum, which would block the seal.
-		if best.DownSince == 0 || !hasDownMember || len(nodeset) < CopyCount {
-			nodeset = append(nodeset, best.Name)
-			memberCounts[best.GetFailureDomain()]++
-			if !best.Capacity.IsFull {
-				domainsWithSpace[best.GetFailureDomain()] = true
+		if best.Node.DownSince == 0 || !hasDownMember || len(nodeset) < CopyCount {
+			nodeset = append(nodeset, best.Node.Name)
+			for index := range remaining {
+				if remaining[index].domain == best.domain {
+					remaining[index].domainMemberCount++
+				}
 			}
-			hasDownMember = hasDownMember || best.DownSince != 0
+			if !best.Node.Capacity.IsFull && !slices.Contains(domainsWithSpace, best.domain) {
+				domainsWithSpace = append(domainsWithSpace, best.domain)
+			}
+			hasDownMember = hasDownMember || best.Node.DownSince != 0
 		}
 	}
 	return nodeset
+}
+
+// candidate is a member of a subset during the choice of one nodeset.
+type candidate struct {
+	Member
+	domain            string
+	domainMemberCount int // in the nodeset so far
+	hash              uint64
+	// pairLoad is its load relative to its share as one of the first CopyCount members, and spareLoad as a later one.
+	// Both are +Inf for an unavailable member.
+	pairLoad, spareLoad float64
+}
+
+func (l *Load) newCandidate(cameraID, writer string, member Member, addedBytes float64) candidate {
+	key := ownerKey{writer, member.Node.Name}
+	// A writer with few cameras cannot divide them evenly, so the member's load from all writers counts too.
+	totalLoad := (float64(l.recordBytes[key.name]) + addedBytes) / getWeight(member.Node)
+	return candidate{
+		Member: member, domain: member.Node.GetFailureDomain(), hash: hashNames(cameraID, key.name),
+		pairLoad:  (float64(l.pairBytes[key]) + addedBytes) / member.Share * (totalLoad * totalLoad),
+		spareLoad: (float64(l.spareBytes[key]) + addedBytes) / member.Share,
+	}
 }
 
 // memberRank orders the candidates for the next member of a nodeset. The lowest is chosen.
@@ -82,22 +107,15 @@ func (r memberRank) compare(other memberRank) int {
 		cmp.Compare(other.lastAlive, r.lastAlive), cmp.Compare(r.hash, other.hash))
 }
 
-// computeMemberLoad returns member's load relative to its share if it follows nodeset, which is +Inf for an
-// unavailable member.
-func (l *Load) computeMemberLoad(writer string, nodeset []string, member *Member, addedBytes float64) float64 {
-	key := ownerKey{writer, member.Node.Name}
+// computeMemberLoad returns the load of next if it follows nodeset.
+func (l *Load) computeMemberLoad(nodeset []string, next *candidate, addedBytes float64) float64 {
 	if len(nodeset) >= CopyCount {
-		return (float64(l.spareBytes[key]) + addedBytes) / member.Share
+		return next.spareLoad
+	} else if len(nodeset) == 0 {
+		return next.pairLoad
 	}
-	load := (float64(l.pairBytes[key]) + addedBytes) / member.Share
-	// A writer with few cameras cannot divide them evenly, so the member's load from all writers counts too.
-	totalLoad := (float64(l.recordBytes[key.name]) + addedBytes) / getWeight(member.Node)
-	load *= totalLoad * totalLoad
-	if len(nodeset) == 1 {
-		partnerBytes := l.partnerBytes[[CopyCount]string{nodeset[0], member.Node.Name}]
-		load *= 1 + partnerWeight*float64(partnerBytes)/(float64(l.recordBytes[nodeset[0]])+addedBytes)
-	}
-	return load
+	partnerBytes := l.partnerBytes[[CopyCount]string{nodeset[0], next.Node.Name}]
+	return next.pairLoad * (1 + partnerWeight*float64(partnerBytes)/(float64(l.recordBytes[nodeset[0]])+addedBytes))
 }
 
 // RecordImbalance maps each available record node whose load differs from its share by more than the
@@ -106,13 +124,16 @@ type RecordImbalance map[string]float64
 
 // GetRecordImbalance compares the load of each available record node with its share of the total.
 func (l *Load) GetRecordImbalance(topology *Topology) RecordImbalance {
-	var total float64
+	var total, occupiedLength float64
+	for _, target := range topology.rings[cluster.RoleRecord] {
+		occupiedLength += target.length
+	}
 	for _, bytes := range l.recordBytes {
 		total += float64(bytes)
 	}
 	imbalance := RecordImbalance{}
 	for _, target := range topology.rings[cluster.RoleRecord] {
-		expected := total * target.length
+		expected := total * target.length / occupiedLength
 		if excess := float64(l.recordBytes[target.node.Name]) - expected; max(excess, -excess) > expected*balanceTolerance {
 			imbalance[target.node.Name] = excess
 		}

@@ -26,7 +26,7 @@ func GetSaturation(node *cluster.Node, demand Demand) (saturation float64, resou
 // with demand on a node that declares no limit.
 func GetUtilization(node *cluster.Node, demand Demand) float64 {
 	saturation, _ := GetSaturation(node, demand)
-	return max(saturation, float64(demand.MainBytesPerSecond)/ingestBytesPerCore/getWeight(*node))
+	return max(saturation, float64(demand.MainBytesPerSecond)/ingestBytesPerCore/getWeight(node))
 }
 
 // FindExhaustedResource returns the resource that another camera would exceed on a capture node, or "".

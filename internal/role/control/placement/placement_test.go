@@ -41,7 +41,7 @@ func newReferenceNodes(scale int) nodeMap {
 func chooseOwner(load *Load, topology *Topology, siteCounts map[ownerKey]float64, site string) string {
 	nodes := slices.Clone(topology.ListNodes(cluster.RoleCapture))
 	getUtilization := func(node cluster.Node) float64 { return GetUtilization(&node, load.owned[node.Name]) }
-	getSiteLoad := func(node cluster.Node) float64 { return siteCounts[ownerKey{node.Name, site}] / getWeight(node) }
+	getSiteLoad := func(node cluster.Node) float64 { return siteCounts[ownerKey{node.Name, site}] / getWeight(&node) }
 	slices.SortStableFunc(nodes, func(a, b cluster.Node) int { return cmp.Compare(getUtilization(a), getUtilization(b)) })
 	limit := getUtilization(nodes[0]) * (1 + balanceTolerance/2)
 	nodes = slices.DeleteFunc(nodes, func(node cluster.Node) bool { return getUtilization(node) > limit })
@@ -230,4 +230,64 @@ func TestFullNodesAreAvoidedWhileMostHaveSpace(t *testing.T) {
 			addNodes(cluster.RoleRecord, 9-fullCount, cluster.Capacity{})
 		assert.Len(t, NewTopology(nodes).GetRecordSubset("capture"), expectedCount)
 	}
+}
+
+func listChangedSubsets(before, after *Topology) (names []string) {
+	for _, source := range before.ListNodes(cluster.RoleCapture) {
+		listNames := func(topology *Topology) (members []string) {
+			for _, member := range slices.Concat(topology.GetRecordSubset(source.Name), topology.GetDetectSubset(source.Name)) {
+				members = append(members, member.Node.Name)
+			}
+			return members
+		}
+		if !slices.Equal(listNames(before), listNames(after)) {
+			names = append(names, source.Name)
+		}
+	}
+	return names
+}
+
+func TestFailedNodeChangesOnlyTheSubsetsThatHadIt(t *testing.T) {
+	nodes := newReferenceNodes(4)
+	before := NewTopology(nodes)
+	for _, role := range []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect} {
+		failed, changedNodes := before.ListNodes(role)[7], maps.Clone(nodes)
+		failed.DownSince = 1
+		changedNodes[failed.Name] = failed
+		for _, name := range listChangedSubsets(before, NewTopology(changedNodes)) {
+			hadFailedNode := slices.ContainsFunc(slices.Concat(before.GetRecordSubset(name), before.GetDetectSubset(name)),
+				func(member Member) bool { return member.Node.Name == failed.Name })
+			assert.True(t, hadFailedNode || name == failed.Name, "%s after the failure of %s", name, failed.Name)
+		}
+	}
+}
+
+func TestVacantArcsKeepTheLoadBalanced(t *testing.T) {
+	nodes := newReferenceNodes(4)
+	for role, names := range map[cluster.Role][]int{cluster.RoleCapture: {3, 40, 41}, cluster.RoleRecord: {1, 2, 50, 99, 150, 151, 300}} {
+		for _, index := range names {
+			failed := NewTopology(nodes).ListNodes(role)[index]
+			failed.DownSince = 1
+			nodes[failed.Name] = failed
+		}
+	}
+	topology := NewTopology(nodes)
+	require.Greater(t, topology.arcCounts[cluster.RoleRecord], len(topology.rings[cluster.RoleRecord]))
+	received, totalLength := map[string]float64{}, 0.0
+	for _, source := range topology.rings[cluster.RoleCapture] {
+		subset, totalShare := topology.GetRecordSubset(source.node.Name), 0.0
+		for _, member := range subset {
+			totalShare += member.Share
+		}
+		for _, member := range subset {
+			received[member.Node.Name] += member.Share / totalShare * source.length
+		}
+		totalLength += source.length
+	}
+	var ratios []float64
+	for _, target := range topology.rings[cluster.RoleRecord] {
+		ratios = append(ratios, received[target.node.Name]/totalLength/target.length)
+	}
+	t.Logf("record load relative to its share: %.3f to %.3f", slices.Min(ratios), slices.Max(ratios))
+	assert.Less(t, slices.Max(ratios), 1+2*balanceTolerance)
 }

@@ -11,31 +11,57 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
+// maxVacantShare is the share of a role's capacity up to which the nodes that take no work keep their arcs. Their failure
+// or return then changes only the subsets that have them. Beyond it the ring closes, because vacancies unbalance the load.
+const maxVacantShare = 1.0 / 32
+
 // Topology is an immutable index of the cluster's nodes.
 type Topology struct {
 	nodes  map[string]cluster.Node
 	byRole map[cluster.Role][]cluster.Node // in ring order, without removed nodes
 	rings  map[cluster.Role][]arc          // only nodes that can take work
-	// writableDomainCount is the number of failure domains of ListWritableNodes.
+	// arcCounts includes the vacant arcs, which rings omits.
+	arcCounts     map[cluster.Role]int
+	writableNodes []cluster.Node
+	// writableDomainCount is the number of failure domains of writableNodes.
 	writableDomainCount int
 	segmentDuration     time.Duration
 }
 
 // NewTopology indexes nodes, which the caller must not modify afterwards.
 func NewTopology(nodes map[string]cluster.Node) *Topology {
-	t := &Topology{nodes: nodes, byRole: map[cluster.Role][]cluster.Node{}, rings: map[cluster.Role][]arc{}}
-	for _, node := range nodes {
+	t := &Topology{
+		nodes: nodes, byRole: map[cluster.Role][]cluster.Node{}, rings: map[cluster.Role][]arc{}, arcCounts: map[cluster.Role]int{},
+	}
+	type ringKey struct {
+		hash uint64
+		name string
+	}
+	keys := map[cluster.Role][]ringKey{}
+	for name, node := range nodes {
 		if node.State != cluster.NodeRemoved {
-			t.byRole[node.Role] = append(t.byRole[node.Role], node)
+			keys[node.Role] = append(keys[node.Role], ringKey{hashNames(node.Name), name})
 		}
 	}
-	for role, members := range t.byRole {
-		slices.SortFunc(members, func(a, b cluster.Node) int {
-			return cmp.Or(cmp.Compare(hashNames(a.Name), hashNames(b.Name)), cmp.Compare(a.Name, b.Name))
+	for role, roleKeys := range keys {
+		slices.SortFunc(roleKeys, func(a, b ringKey) int {
+			if a.hash != b.hash {
+				return cmp.Compare(a.hash, b.hash)
+			}
+			return cmp.Compare(a.name, b.name)
 		})
-		t.rings[role] = buildRing(excludeFullNodes(members))
+		members := make([]cluster.Node, len(roleKeys))
+		for index, key := range roleKeys {
+			members[index] = nodes[key.name]
+		}
+		t.byRole[role] = members
+		t.rings[role], t.arcCounts[role] = buildRing(members)
 	}
-	t.writableDomainCount = CountDomains(t.ListWritableNodes())
+	t.writableNodes = make([]cluster.Node, len(t.rings[cluster.RoleRecord]))
+	for index, target := range t.rings[cluster.RoleRecord] {
+		t.writableNodes[index] = *target.node
+	}
+	t.writableDomainCount = CountDomains(t.writableNodes)
 	t.segmentDuration = findShortestSegmentDuration(t.byRole[cluster.RoleCapture])
 	return t
 }
@@ -43,59 +69,58 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 // ListNodes returns the nodes of a role that are not removed. The slice is read-only.
 func (t *Topology) ListNodes(role cluster.Role) []cluster.Node { return t.byRole[role] }
 
+// ListWritableNodes returns the record nodes that new nodesets may prefer. The slice is read-only.
+func (t *Topology) ListWritableNodes() []cluster.Node { return t.writableNodes }
+
 // arc is the part [start, start+length) of the unit circle that a node occupies.
 type arc struct {
-	node          cluster.Node
+	node          *cluster.Node
+	hash          uint64
 	start, length float64
 }
 
-// excludeFullNodes returns the nodes that have space, unless those lack the bandwidth for all writes or are too
-// few for a nodeset.
-func excludeFullNodes(nodes []cluster.Node) []cluster.Node {
-	var remaining []cluster.Node
+// canAvoidFullNodes is false if the nodes that have space lack the bandwidth for all writes, or are too few for a nodeset.
+func canAvoidFullNodes(nodes []cluster.Node) bool {
+	var remainingCount int
 	var remainingWeight, totalWeight float64
-	for _, node := range nodes {
-		if !node.CanTakeWork() {
-			continue
-		}
-		totalWeight += getWeight(node)
-		if !node.Capacity.IsFull {
-			remaining, remainingWeight = append(remaining, node), remainingWeight+getWeight(node)
+	for index := range nodes {
+		if node := &nodes[index]; node.CanTakeWork() {
+			totalWeight += getWeight(node)
+			if !node.Capacity.IsFull {
+				remainingCount, remainingWeight = remainingCount+1, remainingWeight+getWeight(node)
+			}
 		}
 	}
-	if len(remaining) < MinNodesetSize || remainingWeight < rateHeadroom*totalWeight {
-		return nodes
-	}
-	return remaining
+	return remainingCount >= MinNodesetSize && remainingWeight >= rateHeadroom*totalWeight
 }
 
-// ListWritableNodes returns the record nodes that new nodesets may prefer.
-func (t *Topology) ListWritableNodes() []cluster.Node {
-	nodes := make([]cluster.Node, len(t.rings[cluster.RoleRecord]))
-	for index, target := range t.rings[cluster.RoleRecord] {
-		nodes[index] = target.node
+// buildRing gives each node that can take work an arc in proportion to its weight. arcCount includes the vacant arcs.
+func buildRing(nodes []cluster.Node) (ring []arc, arcCount int) {
+	ring, avoidsFullNodes := make([]arc, 0, len(nodes)), canAvoidFullNodes(nodes)
+	var total, occupied float64
+	for index := range nodes {
+		node := &nodes[index]
+		if node.CanTakeWork() && (!avoidsFullNodes || !node.Capacity.IsFull) {
+			ring = append(ring, arc{node: node, hash: hashNames(node.Name), start: total, length: getWeight(node)})
+			occupied += getWeight(node)
+		}
+		total += getWeight(node)
 	}
-	return nodes
-}
-
-// buildRing gives each node that can take work an arc in proportion to its weight.
-func buildRing(nodes []cluster.Node) []arc {
-	var ring []arc
-	var total float64
-	for _, node := range nodes {
-		if node.CanTakeWork() {
-			ring = append(ring, arc{node: node, start: total, length: getWeight(node)})
-			total += getWeight(node)
+	arcCount = len(nodes)
+	if total-occupied > maxVacantShare*total || float64(len(nodes)-len(ring)) > maxVacantShare*float64(len(nodes)) {
+		total, arcCount = 0, len(ring)
+		for index := range ring {
+			ring[index].start, total = total, total+ring[index].length
 		}
 	}
 	for index := range ring {
 		ring[index].start /= total
 		ring[index].length /= total
 	}
-	return ring
+	return ring, arcCount
 }
 
-func getWeight(node cluster.Node) float64 {
+func getWeight(node *cluster.Node) float64 {
 	switch node.Role {
 	case cluster.RoleRecord:
 		return cmp.Or(float64(node.Capacity.DiskBytes), 1)

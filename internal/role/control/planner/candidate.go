@@ -113,63 +113,61 @@ func (n *node) computeTotalSaturation(c *camera, added placement.Demand) float64
 	return saturation
 }
 
-// chooseNode returns the next owner of c, or nil if the nodes of the best rank have no capacity or no budget.
-func (s *State) chooseNode(c *camera, parameters search) *node {
-	eligible, bestRank := s.eligibleNodes[:0], parameters.maxRank
+// chooseNode returns the next owner of c, or nil if the nodes of the best rank have no capacity or no budget. getRankFor is
+// dear and never below node.rank, so it is computed only for a node that could win.
+func (s *State) chooseNode(c *camera, parameters search) (best *node) {
+	isExcluded := func(n *node) bool { return c.standby != nil && parameters.isPlanned && !s.areIndependent(n, c.standby) }
+	hasBudget := func(n *node) bool { return parameters.hasBudget == nil || parameters.hasBudget(s, n) }
+	bestRank := parameters.maxRank
 	for _, n := range s.nodes {
-		if n.rank > bestRank || c.standby != nil && parameters.isPlanned && !s.areIndependent(n, c.standby) {
+		if n.rank > bestRank || n.rank == bestRank && best != nil && !parameters.prefers(n, best) || isExcluded(n) {
 			continue
 		}
 		nodeRank := n.getRankFor(c)
 		if nodeRank < bestRank {
-			eligible, bestRank = eligible[:0], nodeRank
+			best, bestRank = nil, nodeRank
 		}
-		if nodeRank == bestRank && (parameters.hasBudget == nil || parameters.hasBudget(s, n)) {
-			eligible = append(eligible, n)
+		if nodeRank == bestRank && hasBudget(n) && (best == nil || parameters.prefers(n, best)) {
+			best = n
 		}
 	}
-	s.eligibleNodes = eligible
-	if parameters.isPlanned {
-		return chooseBalanced(eligible, c.site)
+	if best == nil || !parameters.isPlanned {
+		return best
 	}
-	return findMinimum(eligible, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.getTrialsPerSlot(), b.getTrialsPerSlot()), cmp.Compare(a.utilization, b.utilization))
+	return s.chooseBalanced(best, c.site, func(n *node) bool {
+		return n.rank <= bestRank && !isExcluded(n) && n.getRankFor(c) == bestRank && hasBudget(n)
 	})
 }
 
-func (n *node) getTrialsPerSlot() float64 {
-	return float64(n.evacuationTrialCount+n.singleTrialCount) / float64(max(n.Capacity.SetupSlotCount, 1))
+// prefers reports whether a is better than b, which has the same rank.
+func (p search) prefers(a, b *node) bool {
+	if !p.isPlanned && a.getTrialsPerSlot() != b.getTrialsPerSlot() {
+		return a.getTrialsPerSlot() < b.getTrialsPerSlot()
+	}
+	return a.utilization < b.utilization
 }
 
-// chooseBalanced returns, among the nodes whose utilization is close to the lowest, the one with the fewest cameras of
-// site, so that the nodes share the reconnect storm of one switch.
-func chooseBalanced(nodes []*node, site *site) *node {
-	best := findMinimum(nodes, func(a, b *node) int { return cmp.Compare(a.utilization, b.utilization) })
-	if best == nil {
-		return nil
-	}
+// chooseBalanced returns, among the eligible nodes whose utilization is close to that of best, the one with the fewest
+// cameras of site, so that the nodes share the reconnect storm of one switch.
+func (s *State) chooseBalanced(best *node, site *site, isEligible func(*node) bool) *node {
 	limit, bestLoad := best.utilization*(1+balanceTolerance/2), site.getLoad(best)
-	for _, n := range nodes {
-		if bestLoad == 0 || n.utilization > limit {
+	for _, n := range s.nodes {
+		if bestLoad == 0 {
+			break
+		} else if n.utilization > limit {
 			continue
 		}
-		if load := site.getLoad(n); load < bestLoad || load == bestLoad && n.utilization < best.utilization {
+		if load := site.getLoad(n); (load < bestLoad || load == bestLoad && n.utilization < best.utilization) && isEligible(n) {
 			best, bestLoad = n, load
 		}
 	}
 	return best
 }
 
+func (n *node) getTrialsPerSlot() float64 {
+	return float64(n.evacuationTrialCount+n.singleTrialCount) / float64(max(n.Capacity.SetupSlotCount, 1))
+}
+
 func (s *site) getLoad(n *node) float64 { return float64(s.cameraCounts[n]) / n.getWeight() }
 
 func (n *node) getWeight() float64 { return cmp.Or(n.Capacity.Cores, 1) }
-
-// findMinimum returns the first minimal node, or nil if there is none.
-func findMinimum(nodes []*node, compare func(a, b *node) int) (minimum *node) {
-	for _, n := range nodes {
-		if minimum == nil || compare(n, minimum) < 0 {
-			minimum = n
-		}
-	}
-	return minimum
-}

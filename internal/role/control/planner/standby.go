@@ -94,6 +94,9 @@ func (s *State) chooseStandby(c *camera, parameters search) (best *node) {
 			continue
 		}
 		load := float64(c.owner.standbyCounts[n]+n.standbyCount+1) / n.getWeight()
+		if best != nil && n.rank >= best.rank && bestSaturation == placement.MaxCaptureShare && load >= bestLoad {
+			continue // No saturation could make it better.
+		}
 		saturation := max(n.computeTotalSaturation(c, c.demand.GetStandbyDemand()), placement.MaxCaptureShare)
 		if best == nil || cmp.Or(cmp.Compare(n.rank, best.rank), cmp.Compare(saturation, bestSaturation),
 			cmp.Compare(load, bestLoad)) < 0 {

@@ -25,7 +25,6 @@ type State struct {
 	criticalCameras, trialCameras []*camera
 	untestedCameras               []*camera
 	changedCameras                []*camera
-	eligibleNodes                 []*node // reused by chooseNode
 
 	// waitLimit is the StorageWait above which a camera is late.
 	waitLimit   time.Duration
