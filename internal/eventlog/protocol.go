@@ -22,15 +22,13 @@ const (
 	MaxBatchSize = 256 << 10
 )
 
-// Calls to a store. A request of the first release has no GroupVersion, so stores serve it until the group exists.
+// Calls to a store.
 const (
 	WriteMethod    rpc.Method[WriteRequest, rpc.Empty]       = "eventlog.v1/Write"
 	ListMethod     rpc.Method[ListRequest, ReadResponse]     = "eventlog.v1/List"
 	GetMethod      rpc.Method[GetRequest, ReadResponse]      = "eventlog.v1/Get"
 	ReplayMethod   rpc.Method[ReplayRequest, ReadResponse]   = "eventlog.v1/Replay"
 	GetGroupMethod rpc.Method[rpc.Empty, cluster.EventGroup] = "eventlog.v1/GetGroup"
-	// ListAlertsMethod is ListMethod for alerts only, without which a capture node of format version 1 holds alerts for 30 s.
-	ListAlertsMethod rpc.Method[ListRequest, ReadResponse] = "eventlog.v1/ListAlerts"
 )
 
 // ErrOldGroup is a store's reply to a request whose GroupVersion is lower than one that it has seen.
@@ -85,7 +83,6 @@ type GetRequest struct {
 	GroupVersion int64             `cbor:"GroupVersion,omitempty"`
 	Type         cluster.EventType `cbor:"Type"`
 	ID           string            `cbor:"ID"`
-	WithSnapshot bool              `cbor:"WithSnapshot"`
 	// SnapshotKey, if set, reads only that alert's snapshot, from any record node and under any GroupVersion.
 	SnapshotKey *Key `cbor:"SnapshotKey,omitempty"`
 }

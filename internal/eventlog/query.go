@@ -43,8 +43,7 @@ type ListOptions struct {
 	Limit      int               `cbor:"Limit"` // zero means 1,000; at most 10,000
 	After      *Key              `cbor:"After"` // Page.Next of the previous page
 
-	// The fields below only reduce what is read. A store of the first release ignores them, and a member's state
-	// labels can lag, so the caller must check each event.
+	// The fields below only reduce what is read. A member's state labels can lag, so the caller must check each event.
 
 	// Labels selects the events that have at least one label of each list.
 	Labels [][]Label `cbor:"Labels,omitempty"`
@@ -82,27 +81,6 @@ func (o ListOptions) compareRecords(a, b Record) int {
 type Page struct {
 	Events []cluster.Event
 	Next   *Key // nil on the last page
-}
-
-// ListCameraAlerts returns the first page of a camera's alerts to a capture node. It returns none until the group
-// exists, because a store of the first release has no such call.
-func (c *Client) ListCameraAlerts(ctx context.Context, cameraID string,
-	interval clock.Interval) (alerts []cluster.Event, err error) {
-	if c.getGroup().Version == 0 {
-		return nil, nil
-	}
-	options := ListOptions{Type: cluster.EventAlert, Cameras: []string{cameraID}, Interval: interval}
-	responses, err := readQuorum(ctx, c, ListAlertsMethod, func(group *cluster.EventGroup) ListRequest {
-		return ListRequest{ListOptions: options, GroupVersion: group.Version}
-	})
-	if err != nil {
-		return nil, err
-	}
-	records, _ := mergeResponses(responses, options.compareRecords)
-	for _, record := range records {
-		alerts = append(alerts, record.Event)
-	}
-	return alerts, nil
 }
 
 // List returns one page, or an error that wraps ErrIncomplete. A page of large events can be shorter than the limit.

@@ -83,7 +83,7 @@ func (c *Client) ReadSnapshot(ctx context.Context, alert *cluster.Event, searche
 	}
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
-	request := GetRequest{Type: cluster.EventAlert, ID: alert.ID, WithSnapshot: true, SnapshotKey: new(GetKey(alert))}
+	request := GetRequest{Type: cluster.EventAlert, ID: alert.ID, SnapshotKey: new(GetKey(alert))}
 	var snapshot atomic.Pointer[[]byte]
 	var answerCount atomic.Int64
 	isComplete := func(answered map[string]bool) bool { return snapshot.Load() != nil || len(answered) == len(members) }

@@ -27,7 +27,7 @@ type StayExchange struct {
 	Node    string            `cbor:"1,keyasint"`
 	Reports map[string][]byte `cbor:"2,keyasint,omitempty"` // by camera; members do not decode them
 	Cameras []string          `cbor:"3,keyasint,omitempty"`
-	// Retention replaces StayRetention for Reports, unless it is zero or the member is of release 050efbe or earlier.
+	// Retention replaces StayRetention for Reports, unless it is zero.
 	Retention time.Duration `cbor:"4,keyasint,omitempty"`
 	// PrefersReports makes the client wait for further members while all answers are empty, as a restarted member's is.
 	PrefersReports bool `cbor:"-"`

@@ -70,7 +70,7 @@ type StreamBatch struct {
 	Through clock.Time `cbor:"Through"`
 	// StoredThrough is the position up to which every event is stored.
 	StoredThrough clock.Time `cbor:"StoredThrough"`
-	// IsFinal means that the publisher has stopped with every event stored. Earlier releases never set it.
+	// IsFinal means that the publisher has stopped with every event stored.
 	IsFinal bool `cbor:"IsFinal,omitempty"`
 }
 

@@ -20,8 +20,7 @@ func (c *Client) PutCameras(ctx context.Context, cameras []api.CameraInput) ([]a
 	return c.putBatch(markConditional(ctx, cameras), cameras, nil)
 }
 
-// PutCamerasAtomically is PutCameras that applies no camera if one fails. A gateway of an earlier release applies the
-// others: check NotApplied.
+// PutCamerasAtomically is PutCameras that applies no camera if one fails.
 func (c *Client) PutCamerasAtomically(ctx context.Context, cameras []api.CameraInput) ([]api.CameraResult, error) {
 	return c.putBatch(markConditional(ctx, cameras), cameras, url.Values{"atomic": {"true"}})
 }

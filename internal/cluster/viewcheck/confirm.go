@@ -43,9 +43,8 @@ func (c *Checker) WaitForLeaderAfterOutage() bool {
 func (c *Checker) collectConfirmation() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), pollInterval)
 	defer cancel()
-	// An earlier release does not answer.
 	recordNodes := slices.DeleteFunc(c.control.ListNodes(cluster.RoleRecord), func(node cluster.Node) bool {
-		return node.DownSince != 0 || node.FormatVersion < cluster.FormatVersion2
+		return node.DownSince != 0
 	})
 	peers := slices.Concat(recordNodes, c.choosePeers(cluster.RoleGateway))
 	answers, leaderlessCount, hasLeader := c.callPeers(ctx, peers), 0, false

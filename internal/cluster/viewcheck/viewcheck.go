@@ -38,8 +38,9 @@ type summary struct {
 	Gateways []string `cbor:"Gateways"`
 	// StoppedGateways has the DownSince of the others, which are down or removed.
 	StoppedGateways map[string]clock.Time `cbor:"StoppedGateways,omitempty"`
-	// Digest is the result of a gateway's DigestFunction. A record node has none.
-	Digest string `cbor:"Digest,omitempty"`
+	// Digest is the result of a gateway's DigestFunction. A record node has none. A change of that function needs a new
+	// key: gateways of two releases then judge each other's summaries like a record node's.
+	Digest string `cbor:"RevisionDigest,omitempty"`
 }
 
 // DigestFunction identifies the part of a gateway's view that its lists show.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
@@ -300,33 +299,4 @@ func TestRemovedPublishersLeaveTheCursor(t *testing.T) {
 		return err == nil && source.isRetired && parsed.getPosition("capture-1", 0) == parsed.shared
 	})
 	c.receiveUntil(c.subscribeAlerts(feed, firstCursor), expected[1])
-}
-
-func TestCaptureNodeListsAnotherNodesAlerts(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 3)
-	early, late := makeAlert("early", 100), makeAlert("late", 200)
-	owner := c.StartPublisher("capture-0")
-	for _, alert := range []cluster.Event{early, late} {
-		require.NoError(t, owner.Store(t.Context(), alert))
-	}
-	alerts, err := c.StartPublisher("capture-1").ListStoredAlerts(t.Context(), late.Camera,
-		clock.Interval{Start: late.Time, End: late.Time + 1})
-	require.NoError(t, err)
-	require.Len(t, alerts, 1)
-	require.Equal(t, late.ID, alerts[0].ID)
-
-	client, ids := c.AddNode(t, "capture-2", cluster.RoleCapture).Client, map[string]bool{}
-	request := eventlog.ListRequest{GroupVersion: c.GetEventGroup().Version, ListOptions: eventlog.ListOptions{
-		Cameras: []string{late.Camera}, Interval: clock.Interval{Start: late.Time, End: late.Time + 1},
-	}}
-	for _, member := range c.ListNodes(cluster.RoleRecord) {
-		response, err := eventlog.ListAlertsMethod.Call(t.Context(), client, member.Address, request)
-		require.NoError(t, err, member.Name)
-		require.LessOrEqual(t, len(response.Records), 1, member.Name) // Store waits only for a quorum.
-		for _, record := range response.Records {
-			ids[record.Event.ID] = true
-		}
-	}
-	require.Equal(t, map[string]bool{late.ID: true}, ids)
 }

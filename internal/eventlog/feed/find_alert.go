@@ -11,7 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
-// findAlertMethod asks another gateway's Feed for the alert with an ID. Earlier releases do not serve it.
+// findAlertMethod asks another gateway's Feed for the alert with an ID.
 const findAlertMethod rpc.Method[string, alertSearch] = "eventlog.v1/FindAlert"
 
 // alertSearch is what one gateway knows about an alert ID.

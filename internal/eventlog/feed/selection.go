@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
@@ -42,16 +41,11 @@ func (f *Feed) updateSelection() {
 
 // sendSelections keeps the selection of one transient stream current until ctx ends. A stream starts
 // with all cameras. Without a selection, the cluster's work would grow with cameras times gateways.
-func (f *Feed) sendSelections(ctx context.Context, address, streamID string, eventType cluster.EventType) {
+func (f *Feed) sendSelections(ctx context.Context, address, streamID string) {
 	for ctx.Err() == nil {
 		f.mutex.Lock()
 		selection := f.selection
 		f.mutex.Unlock()
-		if eventType == cluster.EventAnalysis && len(selection.cameras) > 0 {
-			// A publisher of the first release looks up an analysis event by its empty Camera.
-			selection.cameras = maps.Clone(selection.cameras)
-			selection.cameras[""] = true
-		}
 		if selection.version > 0 &&
 			f.sendSelection(ctx, address, eventlog.SelectRequest{
 				StreamID: streamID, Version: selection.version, Cameras: selection.cameras,

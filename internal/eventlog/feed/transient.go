@@ -51,7 +51,7 @@ func (r *transientRoute) followSource(ctx context.Context) {
 	defer cancel()
 	// The publisher refuses a selection until the stream is open.
 	startSelections := sync.OnceFunc(func() {
-		r.feed.group.Go(func() { r.feed.sendSelections(ctx, address, streamID, r.eventType) })
+		r.feed.group.Go(func() { r.feed.sendSelections(ctx, address, streamID) })
 	})
 	handleBatch := r.newBatchHandler(false, position)
 	_ = eventlog.ReceiveStream(metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, streamID), r.feed.env.Client,

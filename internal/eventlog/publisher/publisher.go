@@ -149,12 +149,6 @@ func (p *Publisher) GetPosition() clock.Time {
 	return p.position
 }
 
-// ListStoredAlerts returns the camera's alerts that any node has stored.
-func (p *Publisher) ListStoredAlerts(ctx context.Context, cameraID string,
-	interval clock.Interval) ([]cluster.Event, error) {
-	return p.client.ListCameraAlerts(ctx, cameraID, interval)
-}
-
 // GetStoredPosition returns the position up to which every published event is stored.
 func (p *Publisher) GetStoredPosition() clock.Time {
 	p.mutex.Lock()

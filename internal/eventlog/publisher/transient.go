@@ -63,7 +63,7 @@ func (p *Publisher) publishTransient(event cluster.Event) {
 // listMissedEvents returns the retained events after the resume position of a stream. It requires the mutex.
 func (p *Publisher) listMissedEvents(ctx context.Context, eventType cluster.EventType) []cluster.Event {
 	encoded := strings.Join(metadata.ValueFromIncomingContext(ctx, eventlog.ResumePositionKey), "")
-	position, _ := strconv.ParseInt(encoded, 10, 64) // A node of an earlier release sends none.
+	position, _ := strconv.ParseInt(encoded, 10, 64) // An invalid position requests no events, like zero.
 	index := slices.IndexFunc(p.recentSegments, func(event cluster.Event) bool {
 		return event.StreamPosition > clock.Time(position)
 	})

@@ -21,7 +21,6 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/store"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // firstReleaseHistory is what the API of the first release listed before its record nodes stopped.
@@ -148,42 +147,4 @@ func TestEventsOfARemovedNodeAreReadAndCopiedFromItsPartner(t *testing.T) {
 	c.WaitForGroup(cluster.MaxEventGroupSize, "partner")
 	c.StopStore("partner")
 	c.WaitUntilListed(alert.ID)
-}
-
-// The decommission was clean: the alert has two copies on the remaining machines.
-func TestEventsAreListedDuringAnUpgradeAfterADecommissionWhileOneMachineIsDown(t *testing.T) {
-	t.Parallel()
-	c := eventlogtest.NewCluster(t, 0)
-	c.IsControlDown.Store(true)
-	alert := eventlogtest.MakeAlert("first", clock.FromStd(time.Now()))
-	for _, name := range []string{"upgrading", "partner"} {
-		require.NoError(t, writeEvents(c.StartStore(name, store.Options{}), alert))
-	}
-	c.StartStore("other", store.Options{})
-	c.StartStore("leaving", store.Options{})
-	c.StopStore("upgrading")
-	c.WaitUntilListed(alert.ID)
-
-	c.UpdateNode("leaving", func(node *cluster.Node) { node.State = cluster.NodeRemoved })
-	c.StopStore("leaving")
-	_, err := c.Client.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
-	knownbug.ExpectFailure(t, "upgrade-after-decommission", func(t knownbug.T) { require.NoError(t, err) })
-}
-
-func TestEventsAreListedDuringAnUpgradeAfterAReplacementWhileOneMachineIsDown(t *testing.T) {
-	t.Parallel()
-	c := eventlogtest.NewCluster(t, 0)
-	c.IsControlDown.Store(true)
-	alert := eventlogtest.MakeAlert("first", clock.FromStd(time.Now()))
-	for _, name := range []string{"upgrading", "partner"} {
-		require.NoError(t, writeEvents(c.StartStore(name, store.Options{}), alert))
-	}
-	c.StartStore("replaced", store.Options{})
-	c.StopStore("replaced")
-	c.StartStore("replaced", store.Options{}) // Its disk is empty.
-	c.WaitUntilListed(alert.ID)
-
-	c.StopStore("upgrading")
-	_, err := c.Client.List(t.Context(), eventlog.ListOptions{Type: cluster.EventAlert})
-	knownbug.ExpectFailure(t, "upgrade-after-decommission", func(t knownbug.T) { require.NoError(t, err) })
 }

@@ -220,10 +220,6 @@ func (r *reader) findAlert(request eventlog.GetRequest) (response eventlog.ReadR
 		if found == nil || found.Event.ID != request.ID {
 			return err
 		}
-		if request.WithSnapshot { // for a gateway of the first release
-			response, err = r.findSnapshot(eventlog.GetKey(&found.Event))
-			return cmp.Or(err, errStopScan)
-		}
 		response.Records = []eventlog.Record{found.Record}
 		return errStopScan
 	})

@@ -114,9 +114,6 @@ func (s *Store) commitRecords(records []eventlog.Record, prepare func(*transacti
 
 // addRecord stores written unless the store has an equal or lower version of it.
 func (s *Store) addRecord(t *transaction, written eventlog.Record) error {
-	if !written.Event.Type.IsStored() { // The first release also writes the state of its analyzers.
-		return nil
-	}
 	if len(written.Event.Snapshot) > 0 {
 		t.setValue(makeSnapshotKey(eventlog.GetKey(&written.Event)), written.Event.Snapshot)
 	}

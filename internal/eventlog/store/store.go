@@ -140,11 +140,6 @@ func (s *Store) registerHandlers() {
 		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
 			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
 		})
-	eventlog.ListAlertsMethod.Handle(server, rpc.FromCapture,
-		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
-			request.Type = cluster.EventAlert
-			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
-		})
 	eventlog.ReplayMethod.Handle(server, rpc.FromGateway,
 		func(_ context.Context, request eventlog.ReplayRequest) (eventlog.ReadResponse, error) {
 			return readEvents(s, request.GroupVersion, request, (*reader).replayRecords)
@@ -215,13 +210,13 @@ func (s *Store) handleWrite(ctx context.Context, request eventlog.WriteRequest) 
 	return rpc.Empty{}, err
 }
 
-// checkWriter lets only gateways write what users did. Record nodes write events only for the first release.
+// checkWriter lets only gateways write what users did. Record nodes write only snapshots.
 func checkWriter(role cluster.Role, request eventlog.WriteRequest) error {
 	for index := range request.Records {
 		eventType := request.Records[index].Event.Type
-		isCameraEvent := eventType == cluster.EventAlert || eventType == cluster.EventGap || !eventType.IsStored()
-		if role == cluster.RoleCapture && !isCameraEvent ||
-			role == cluster.RoleRecord && !request.SnapshotsOnly && request.GroupVersion != 0 {
+		isCameraEvent := eventType == cluster.EventAlert || eventType == cluster.EventGap
+		if !eventType.IsStored() || role == cluster.RoleCapture && !isCameraEvent ||
+			role == cluster.RoleRecord && !request.SnapshotsOnly {
 			return status.Errorf(codes.PermissionDenied, "a %s node may not write an event of type %q", role, eventType)
 		}
 	}

@@ -112,14 +112,6 @@ type auditor struct {
 	itemBudgets *lru.Cache[clientKey, *rate.Limiter]
 }
 
-// storedAuditEntry is the Data of a cluster.EventAudit.
-type storedAuditEntry struct {
-	api.AuditEntry
-	// TracksVersion means that the exported file was complete, unless Detail has its provisional version. Earlier
-	// releases exported what was stored so far, and did not state it.
-	TracksVersion bool `json:"tracks_version,omitempty"`
-}
-
 type auditKey struct {
 	user, tokenID, address, action, target, detail string
 	status                                         int
@@ -253,8 +245,7 @@ func (a *auditor) buildEvent(call *request, status int) cluster.Event {
 		Path:   fmt.Sprintf("%.*s", maxAuditPathRunes, call.httpRequest.URL.Path),
 		Detail: fmt.Sprintf("%.*s", maxAuditDetailRunes, call.auditDetail),
 	}
-	stored := storedAuditEntry{AuditEntry: entry, TracksVersion: entry.Action == exportVideoAction}
-	data, _ := json.Marshal(stored) // the entry holds only plain values and the current time
+	data, _ := json.Marshal(entry) // the entry holds only plain values and the current time
 	event := cluster.Event{Type: cluster.EventAudit, ID: entry.ID, Camera: entry.Camera, Time: now, Data: data}
 	if entry.Camera != "" {
 		event.Origin = &cluster.EventOrigin{Site: call.getSite()}

@@ -60,7 +60,7 @@ func (s *playbackService) addRoutes(routes *router) {
 
 func (s *playbackService) addVideoRoutes(routes *router) {
 	addStreamRoute(routes, route{
-		id: exportVideoAction, method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
+		id: "export_video", method: http.MethodGet, path: "/cameras/{id}/video.mp4", role: auth.RoleViewer, acceptsLink: true,
 		auditsView:       true,
 		servesRecordings: true,
 		summary:          "Stream an interval as one MP4 file, from the keyframe at or before start and across gaps",

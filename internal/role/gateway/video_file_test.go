@@ -379,59 +379,6 @@ func TestFileWhoseEndIsDelayedOnTheCameraLinkIsRefused(t *testing.T) {
 	f.waitForStatus(path, http.StatusOK)
 }
 
-func TestRangeOfAFileThatTheFirstReleaseHasServed(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	start := f.putCamera("a", "")
-	f.recordFrames("a", newOpaqueFrames(start, 2*time.Second, 100), 25)
-	f.advanceClock(10 * time.Minute)
-	interval := clock.Interval{Start: start, End: start.Add(2 * time.Second)}
-	path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", interval.Start, interval.End)
-	resumeDownload := func() int {
-		return f.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
-	}
-	require.Equal(t, http.StatusOK, f.get(path).status)
-	waitUntil(t, "the export has an audit entry", func() bool { return strings.Contains(f.get("/audit").body, "export_video") })
-	require.Equal(t, http.StatusPartialContent, resumeDownload())
-	require.NoError(t, f.server.auditor.publisher.Store(t.Context(), cluster.Event{
-		Type: cluster.EventAudit, ID: "first-release", Camera: "a", Time: start.Add(9 * time.Minute),
-		Data: fmt.Appendf(nil, `{"action": "export_video", "camera": "a", "detail": %q}`, describeInterval(interval)),
-	}))
-	require.Equal(t, http.StatusOK, resumeDownload())
-}
-
-// Release 050efbe exports what is stored so far, and its audit entry does not say whether that was the whole interval.
-func TestRangeOfAFileThatWasServedWithoutItsVersion(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	start := f.putCamera("a", "")
-	frames := newOpaqueFrames(start, 3*time.Second, 100)
-	storeExport := func(duration, delay time.Duration) clock.Interval {
-		interval := clock.Interval{Start: start, End: start.Add(duration)}
-		require.NoError(t, f.server.auditor.publisher.Store(t.Context(), cluster.Event{
-			Type: cluster.EventAudit, ID: duration.String(), Camera: "a", Time: interval.End.Add(delay),
-			Origin: &cluster.EventOrigin{},
-			Data:   fmt.Appendf(nil, `{"action": "export_video", "status": 200, "detail": %q}`, describeInterval(interval)),
-		}))
-		return interval
-	}
-	resumeDownload := func(interval clock.Interval) int {
-		path := fmt.Sprintf("/cameras/a/video.mp4?start=%s&end=%s", interval.Start, interval.End)
-		return f.send(getAdminToken(), http.MethodGet, path, "", http.Header{"Range": {"bytes=100-"}}).status
-	}
-	f.recordFrames("a", frames[:25], 25)
-	f.advanceClock(10 * time.Minute)
-	complete := storeExport(time.Second/2, 9*time.Minute)
-	stalled, spooled := storeExport(2*time.Second, 5*time.Second), storeExport(3*time.Second, 9*time.Minute)
-	f.recordFrames("a", frames[25:], 25)
-	require.Equal(t, http.StatusOK, resumeDownload(stalled))
-	require.Equal(t, http.StatusPartialContent, resumeDownload(complete))
-	status := resumeDownload(spooled)
-	knownbug.ExpectFailure(t, "range-across-upgrade", func(t knownbug.T) {
-		require.NotEqual(t, http.StatusPartialContent, status)
-	})
-}
-
 func TestRangeOfARecentCompleteFileOnAnotherGateway(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)

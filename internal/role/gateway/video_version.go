@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
@@ -18,7 +19,6 @@ import (
 )
 
 const (
-	exportVideoAction  = "export_video"
 	servedVersionCount = 1 << 16
 	// maxFrameDelay exceeds the time for which a capture node accepts the frames of a silent connection.
 	maxFrameDelay = 2 * time.Minute
@@ -88,27 +88,20 @@ func (s *playbackService) storeProvisionalVersion(call *request, file *video.Fil
 }
 
 // mayHaveOtherExport reports whether an export from the start of interval was answered before its end, and so may have
-// been this URL with the meaning "until now", or whether interval had another provisional version than file, or an unknown one
-// while late frames could extend it. A gateway of the first release, whose audit entries have no Origin, had another file
-// layout at any time.
+// been this URL with the meaning "until now", or whether interval had another provisional version than file.
 func (s *playbackService) mayHaveOtherExport(ctx context.Context, call *request, file *video.File, interval clock.Interval) bool {
-	settledTime := interval.End.Add(2 * maxFrameDelay)
-	searched := clock.Interval{Start: interval.Start, End: settledTime}
-	if file.MayPrecedeUpgrade() {
-		searched.End = clock.MaxTime
-	}
+	searched := clock.Interval{Start: interval.Start, End: interval.End.Add(2 * maxFrameDelay)}
 	events, err := s.eventReader.listAllEvents(ctx, eventlog.ListOptions{
 		Type: cluster.EventAudit, Cameras: []string{call.camera.ID}, Interval: searched,
 		Labels: [][]eventlog.Label{makeLabels(eventlog.ActionField, call.route.id)},
 	})
 	return err != nil || slices.ContainsFunc(events, func(event cluster.Event) bool {
-		var entry storedAuditEntry
+		var entry api.AuditEntry
 		if json.Unmarshal(event.Data, &entry) != nil {
 			return true
 		}
 		etag, isProvisional := strings.CutPrefix(entry.Detail, describeInterval(interval)+provisionalVersionPrefix)
-		isVersionUnknown := !entry.TracksVersion && event.Time < settledTime && entry.Detail == describeInterval(interval)
-		return entry.Action == call.route.id && (isProvisional && etag != file.ETag || isVersionUnknown ||
-			(event.Time < interval.End || event.Origin == nil) && strings.HasPrefix(entry.Detail, interval.Start.String()))
+		return entry.Action == call.route.id && (isProvisional && etag != file.ETag ||
+			event.Time < interval.End && strings.HasPrefix(entry.Detail, interval.Start.String()))
 	})
 }

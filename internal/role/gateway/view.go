@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
@@ -89,9 +87,9 @@ func newOutdatedViewProblem() error {
 // computeViewDigest covers what the routes with readsView list, apart from live state such as owners.
 func computeViewDigest(control *controlclient.Client) string {
 	digest := sha256.New()
-	_, _ = fmt.Fprintln(digest, control.GetSettings().Retention)
+	_, _ = fmt.Fprintln(digest, control.GetSettings().Retention.Nanoseconds())
 	for _, camera := range control.ListCameras() {
-		writeCameraSettings(digest, camera)
+		writeCameraRevisions(digest, camera)
 	}
 	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds, []string{controlclient.SiteTimeZoneKind}) {
 		for _, document := range control.ListDocuments(kind) {
@@ -101,17 +99,16 @@ func computeViewDigest(control *controlclient.Client) string {
 	return hex.EncodeToString(digest.Sum(nil))
 }
 
-// writeCameraSettings writes every field of camera except those that recording changes, so a new field is covered.
-func writeCameraSettings(writer io.Writer, camera cluster.Camera) {
-	_ = json.NewEncoder(writer).Encode(camera.Spec) // It holds pointers, and only strings and finite numbers.
-	camera.Spec, camera.Revision = cluster.CameraSpec{}, 0
-	camera.Owner, camera.Standby, camera.Candidate, camera.LastMove = "", "", "", cluster.Move{}
-	camera.Epochs, camera.LastEpoch, camera.PagedBefore = nil, 0, 0
-	camera.ExpiredBefore, camera.PrunedIntervals, camera.Revived = 0, nil, cluster.RevivedVideo{}
-	camera.Holds = convertSlice(camera.Holds, func(hold cluster.Hold) cluster.Hold {
-		hold.Stored, hold.IsEmpty = clock.Interval{}, false
-		return hold
-	})
-	slices.SortFunc(camera.Holds, func(a, b cluster.Hold) int { return strings.Compare(a.ID, b.ID) })
-	_, _ = fmt.Fprintln(writer, camera) // Unlike JSON, this does not distinguish nil from empty.
+// writeCameraRevisions writes the revision of what admins declare, and the fields of holds and losses that control
+// changes. It names each value, so that a new field of a type changes no digest.
+func writeCameraRevisions(writer io.Writer, camera cluster.Camera) {
+	_, _ = fmt.Fprintln(writer, camera.ID, camera.GetDeclaredRevision())
+	compareIDs := func(a, b cluster.Hold) int { return strings.Compare(a.ID, b.ID) }
+	for _, hold := range slices.SortedFunc(slices.Values(camera.Holds), compareIDs) {
+		_, _ = fmt.Fprintln(writer, "hold", hold.ID, hold.IsPending)
+	}
+	for _, loss := range camera.Losses {
+		_, _ = fmt.Fprintln(writer, "loss", int64(loss.Interval.Start), int64(loss.Interval.End), string(loss.Cause),
+			int64(loss.DetectedAt), int64(loss.AcknowledgedAt))
+	}
 }

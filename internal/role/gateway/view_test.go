@@ -154,16 +154,16 @@ func TestCutOffGatewayListsNoZoneAsArmedAfterItsDisarm(t *testing.T) {
 func TestViewDigestCoversListedCameraFields(t *testing.T) {
 	t.Parallel()
 	format := func(change func(*cluster.Camera)) string {
-		camera := cluster.Camera{Holds: []cluster.Hold{{ID: "a"}}, Losses: []cluster.Loss{{}}}
+		camera := cluster.Camera{DeclaredRevision: 1, Holds: []cluster.Hold{{ID: "a"}}, Losses: []cluster.Loss{{}}}
 		change(&camera)
 		var text strings.Builder
-		writeCameraSettings(&text, camera)
+		writeCameraRevisions(&text, camera)
 		return text.String()
 	}
 	unchanged := format(func(*cluster.Camera) {})
 	for name, change := range map[string]func(*cluster.Camera){
-		"name":            func(c *cluster.Camera) { c.Spec.Name = "b" },
-		"disarm":          func(c *cluster.Camera) { c.DisarmedUntil = map[int]clock.Time{0: 1} },
+		"declaration":     func(c *cluster.Camera) { c.DeclaredRevision++ },
+		"released hold":   func(c *cluster.Camera) { c.Holds = nil },
 		"pending hold":    func(c *cluster.Camera) { c.Holds[0].IsPending = true },
 		"acknowledgement": func(c *cluster.Camera) { c.Losses[0].AcknowledgedAt = 1 },
 		"longer loss":     func(c *cluster.Camera) { c.Losses[0].Interval.End = 1 },
@@ -171,7 +171,7 @@ func TestViewDigestCoversListedCameraFields(t *testing.T) {
 		require.NotEqual(t, unchanged, format(change), name)
 	}
 	require.Equal(t, unchanged, format(func(c *cluster.Camera) {
-		c.Owner, c.Revision, c.Holds[0].Stored.End, c.DisarmedUntil = "b", 1, 1, map[int]clock.Time{}
+		c.Owner, c.Revision, c.Holds[0].Stored.End, c.DisarmedUntil = "b", 2, 1, map[int]clock.Time{}
 	}))
 }
 

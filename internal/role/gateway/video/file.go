@@ -81,10 +81,6 @@ func (l *Library) OpenFile(ctx context.Context, camera string, interval clock.In
 // GetStart returns when the file's first frame is shown.
 func (f *File) GetStart() clock.Time { return f.shownAt }
 
-// MayPrecedeUpgrade reports whether the file's first segment has the header format that capture nodes write while a
-// node of the first release is registered.
-func (f *File) MayPrecedeUpgrade() bool { return len(f.index) == 0 || f.index[0].TimeErrorMillis == 0 }
-
 // computeETag identifies the recorded intervals, which determine the segments, since those never change.
 func computeETag(camera string, interval clock.Interval, recorded []clock.Interval) string {
 	return fmt.Sprintf(`"%.16x"`,

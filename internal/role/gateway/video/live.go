@@ -29,7 +29,7 @@ const (
 type LiveAnchor struct {
 	Origin clock.Time
 	Epoch  uint32
-	// TargetDuration is zero in a URL from an earlier release. Each gateway's first playlist then sets it.
+	// TargetDuration is that of the view's first playlist. Later ones only raise it.
 	TargetDuration time.Duration
 }
 
