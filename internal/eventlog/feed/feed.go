@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxRecentEvents resumable events are kept in memory, so that most resumes read no disk.
-	maxRecentEvents = 1 << 14
 	// maxSourceLag is how far a source may lag and still bound the cursor's shared position.
 	maxSourceLag = time.Second
 	// maxLeadingSources bounds the cursor during a burst. The recent events of further sources are
@@ -30,11 +28,6 @@ type Delivery struct {
 	Event  *cluster.Event // shared between consumers; read-only
 	Cursor string
 	record *eventlog.Record // nil for an event that is not replayed
-}
-
-type recentEvent struct {
-	queuedRecord
-	source *source
 }
 
 // Feed merges the events of all publishers on a gateway.
@@ -53,7 +46,8 @@ type Feed struct {
 	sources          map[string]*source
 	recent           []recentEvent               // in delivery order
 	recentAlerts     map[string][]*cluster.Event // those of recent, by camera
-	recentIdentities map[eventlog.Identity]struct{}
+	recentIdentities map[eventlog.Identity]*recentIdentity
+	deliveryCount    uint64 // of distinct events
 	subscriptions    map[*Subscription]struct{}
 	selection        cameraSelection
 	// isIsolated means that no path delivers the events of a capture node that may be running.
@@ -67,7 +61,7 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Feed {
 	f := &Feed{
 		env: env, membership: membership, client: eventlog.NewClient(env.Client, membership),
 		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), recentAlerts: map[string][]*cluster.Event{},
-		sources: map[string]*source{}, recentIdentities: map[eventlog.Identity]struct{}{},
+		sources: map[string]*source{}, recentIdentities: map[eventlog.Identity]*recentIdentity{},
 		subscriptions: map[*Subscription]struct{}{},
 		selection:     cameraSelection{replaced: make(chan struct{})},
 		relayAttempts: rate.NewLimiter(maxRelayAttemptsPerSecond, maxRelayAttemptsPerSecond),
@@ -152,52 +146,6 @@ func (f *Feed) deliverTransient(events []cluster.Event) {
 			subscription.offerTransient(&events[index])
 		}
 	}
-}
-
-// deliverRecord passes a resumable event to the consumers and reports whether it was new. The caller
-// holds the mutex and has updated the source's watermark.
-func (f *Feed) deliverRecord(source *source, delivered eventlog.Record) bool {
-	source.lastEvent = max(source.lastEvent, delivered.Position)
-	if _, duplicate := f.recentIdentities[eventlog.GetIdentity(&delivered.Event)]; duplicate {
-		return false
-	}
-	// The cursor is encoded once for all consumers.
-	queued := queuedRecord{&delivered, f.encodeCursor()}
-	if event := &delivered.Event; event.Alert != nil {
-		f.recentAlerts[event.Camera] = append(f.recentAlerts[event.Camera], event)
-	}
-	for subscription := range f.subscriptions {
-		subscription.offerResumable(queued)
-	}
-	f.recentIdentities[eventlog.GetIdentity(&delivered.Event)] = struct{}{}
-	f.recent = append(f.recent, recentEvent{queued, source})
-	if len(f.recent) > maxRecentEvents {
-		oldest := f.recent[0]
-		oldest.source.recentStart = max(oldest.source.recentStart, oldest.record.Position)
-		delete(f.recentIdentities, eventlog.GetIdentity(&oldest.record.Event))
-		if event := &oldest.record.Event; event.Alert != nil {
-			f.recentAlerts[event.Camera] = f.recentAlerts[event.Camera][1:]
-			if len(f.recentAlerts[event.Camera]) == 0 {
-				delete(f.recentAlerts, event.Camera)
-			}
-		}
-		f.recent[0], f.recent = recentEvent{}, f.recent[1:]
-	}
-	return true
-}
-
-// ListMatches returns the IDs of the recently delivered alerts that match alert by onset, and only by position.
-func (f *Feed) ListMatches(alert *cluster.Event) (onsetMatchIDs, positionMatchIDs []string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, candidate := range f.recentAlerts[alert.Camera] {
-		if cluster.MatchOnsets(alert, candidate) {
-			onsetMatchIDs = append(onsetMatchIDs, candidate.ID)
-		} else if cluster.MatchPositions(alert, candidate) {
-			positionMatchIDs = append(positionMatchIDs, candidate.ID)
-		}
-	}
-	return onsetMatchIDs, positionMatchIDs
 }
 
 // encodeCursor returns the position of a consumer that has everything delivered so far. Any

@@ -44,11 +44,7 @@ func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 		subscription.addPendingRange(source)
 		needsStores = needsStores || positions.After < positions.Through
 	}
-	for _, recent := range f.recent {
-		if recent.record.Position > request.Sources[recent.record.Source].After {
-			subscription.offerResumable(recent.queuedRecord)
-		}
-	}
+	f.offerRecentEvents(subscription, request.Sources)
 	if needsStores {
 		ctx, cancel := context.WithCancel(f.ctx)
 		replayed := make(chan queuedRecord, replayQueueSize)

@@ -43,6 +43,8 @@ type Subscription struct {
 	cameras  map[string]bool
 	ready    chan struct{}
 	isPinned bool
+	// startDeliveryCount is Feed.deliveryCount at the subscription's start.
+	startDeliveryCount uint64
 
 	// The feed's mutex protects the rest.
 	resumable         []queuedRecord
@@ -60,7 +62,7 @@ type Subscription struct {
 func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
 	s := &Subscription{
 		feed: feed, types: slices.Clone(filter.Types), cameras: map[string]bool{}, ready: make(chan struct{}, 1),
-		isPinned: filter.IsPinned, cursor: cursor,
+		isPinned: filter.IsPinned, cursor: cursor, startDeliveryCount: feed.deliveryCount,
 		waitsForReplay: filter.IsOrdered, pendingRanges: map[string]*pendingRange{},
 	}
 	for _, camera := range filter.Cameras {
