@@ -78,8 +78,9 @@ func isDamaged(openError error) bool {
 }
 
 func (d *database) openPebble(fileSystem vfs.FS) error {
+	paced := &pacedFileSystem{FS: cmp.Or(fileSystem, vfs.Default)}
 	options := &pebble.Options{
-		FS: fileSystem, Logger: d, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: cacheSize,
+		FS: paced, Logger: d, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: cacheSize,
 		MemTableSize: memTableSize,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -87,9 +88,9 @@ func (d *database) openPebble(fileSystem vfs.FS) error {
 				markerError := os.WriteFile(filepath.Join(d.directory, corruptionMarker), nil, 0o600)
 				d.markFailed(errors.Join(info.Details, markerError))
 			},
-			BackgroundError: func(err error) {
+			BackgroundError: func(err error) { // Pebble holds the mutex that every read needs.
+				paced.failedAt.Store(new(time.Now()))
 				d.recordDiskError(err)
-				time.Sleep(diskRetryInterval) // Pebble repeats a failed flush without a delay.
 			},
 		},
 	}
