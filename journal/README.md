@@ -43,6 +43,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [Memory of the recording path](buffer-memory.md)
 - [Commit interval](commit-interval.md)
+- [Volumes of one deletion class](deletion-classes.md)
 - [The deletion simulation with three of six record nodes removed](deletion-simulation-with-half-the-nodes.md)
 - [One authority for deletion](deletion.md)
 - [Direct I/O against the page cache](direct-io.md)

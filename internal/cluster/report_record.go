@@ -43,6 +43,8 @@ type RecordReport struct {
 type UsageBucket struct {
 	End   clock.Time `cbor:"1,keyasint"`
 	Bytes int64      `cbor:"2,keyasint"`
+	// OwnRetention is that of the video's cameras, or zero for the cluster's. Each value has its own series of buckets.
+	OwnRetention time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // RepairReport is one record node's part of the cluster's repair. Each segment is counted by one node,

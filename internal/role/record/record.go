@@ -64,7 +64,6 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	controlclient.ListInventoriesMethod.Handle(env.Server, rpc.FromControl, r.listInventories)
-	listUsageMethod.Handle(env.Server, rpc.FromRecord, r.listUsage)
 	r.bytesPerSecond = r.measureBandwidth(ctx)
 	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(),
 		controlclient.Options{Capacity: r.getCapacity(false), Report: r.newReporter(ctx)})
@@ -120,11 +119,6 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	tasks.Go(func() { replica.Run(ctx) })
 	tasks.Go(func() { repairer.Run(ctx) })
 	tasks.Go(func() { r.followRetention(ctx, control) })
-	tasks.Go(func() {
-		r.store.FollowPeerUsage(ctx, func(cameras []string) []map[string][]volume.UsageRun {
-			return r.queryPeerUsage(ctx, control, cameras)
-		})
-	})
 	bandwidths := make(chan float64)
 	if r.config.DiskBandwidth == 0 {
 		tasks.Go(func() { r.serveMeasurementRequests(ctx, control, bandwidths) })

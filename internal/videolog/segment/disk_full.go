@@ -11,7 +11,8 @@ var ErrDiskFull = errors.New("disk has no free or expired space")
 
 // EvictionRequiredError is the ErrDiskFull of a store that will evict unexpired video if the segment is appended again.
 type EvictionRequiredError struct {
-	// OldestEvictable is the end of the video that would be evicted, or clock.MaxTime if there is none.
+	// OldestEvictable ranks the video that would be evicted, the lowest first, or is clock.MaxTime if there is none. It is
+	// the end of that video if it has the cluster's retention and is within its cameras' budgets.
 	OldestEvictable clock.Time
 }
 

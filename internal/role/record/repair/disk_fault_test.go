@@ -161,15 +161,3 @@ func TestNodeWithAHungDiskLeavesAlthoughItCannotDeleteExpiredVideo(t *testing.T)
 		require.Equal(t, fourNodes[1:], c.ListCameras()[0].Epochs[0].Nodeset)
 	})
 }
-
-func TestExpiredVideoOfAPartnerOfThePreviousReleaseDelaysNoDecommission(t *testing.T) {
-	runCluster(t, fourNodes, func(t *testing.T, c *testCluster) {
-		c.settings.ExpiryTime = c.getInterval(1, 10).End
-		c.putCamera("camera", 10, fourNodes)
-		c.cameras["camera"].Epochs[0].OpenedAt = c.members["a"].env.Clock.Now()
-		c.storeRange("camera", 1, 10, "a", "b")
-		c.updateNode("a", func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
-		c.members["a"].repairer.runRound(t.Context())
-		require.Equal(t, fourNodes[1:], c.ListCameras()[0].Epochs[0].Nodeset)
-	})
-}

@@ -33,8 +33,8 @@ type epochID struct {
 	Epoch  uint32 `cbor:"Epoch"`
 }
 
-// inventoryQuery asks for the first RunLimit runs of an epoch that reach FirstSequence. The first release sets
-// neither field, and ignores both.
+// inventoryQuery asks for the first RunLimit runs of an epoch that reach FirstSequence. A zero RunLimit is
+// no limit.
 type inventoryQuery struct {
 	epochID
 	FirstSequence uint64 `cbor:"FirstSequence,omitempty"`
@@ -157,14 +157,10 @@ func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Cam
 }
 
 // includeRemoteSpool raises LastSequence to the last stored segment of an import that is sealed as empty, while a member
-// is decommissioning. A capture node may have no other copy of those segments. A member of an earlier release would not
-// copy them, so the decommission would never end.
+// is decommissioning. A capture node may have no other copy of those segments.
 func (e *EpochInventory) includeRemoteSpool() {
 	if !e.Epoch.Import || !e.Epoch.IsFinal() || e.Epoch.Seal.LastSequence != 0 ||
-		!slices.ContainsFunc(e.Members, func(member Member) bool { return member.Node.State == cluster.NodeDecommissioning }) ||
-		slices.ContainsFunc(e.Members, func(member Member) bool {
-			return member.Presence == Answered && member.Node.FormatVersion < cluster.FormatVersion2
-		}) {
+		!slices.ContainsFunc(e.Members, func(member Member) bool { return member.Node.State == cluster.NodeDecommissioning }) {
 		return
 	}
 	for _, member := range e.Members {

@@ -274,8 +274,6 @@ func (e *EpochInventory) arePartnersReplicated() bool {
 			if e.getSelf().Node.Capacity.HasFailedDisk {
 				return false
 			}
-		case member.Node.FormatVersion < cluster.FormatVersion2 && e.getSelf().Inventory.LostCopiesAt <= e.Epoch.OpenedAt:
-			// It does not say which of its segments have expired.
 		case slices.ContainsFunc(cmp.Or(member.Inventory.Retained, &RetainedSpans{}).clipExpired(e.listUnderReplicated(member)),
 			func(missing underReplicatedRange) bool {
 				return missing.urgency != SingleDomain && !missing.hasAbsentCopy

@@ -355,12 +355,3 @@ func TestExpiredRemoteSpoolDelaysNoDecommission(t *testing.T) {
 		require.Equal(t, 1, c.countCopies("camera")[20])
 	})
 }
-
-func TestRemoteSpoolOnAPartnerOfThePreviousReleaseDelaysNoDecommission(t *testing.T) {
-	runCluster(t, fourNodes, func(_ *testing.T, c *testCluster) {
-		c.putRemoteSpool()
-		c.updateNode("b", func(n *cluster.Node) { n.FormatVersion = cluster.FormatVersion1 })
-		c.startRepair("a", "c", "d") // That release does not copy a remote spool.
-		c.decommissionMember("a")
-	})
-}

@@ -69,9 +69,8 @@ func (f *Follower) Update(ctx context.Context, control Control) error {
 	if view.Revision <= f.record.Revision {
 		return nil
 	}
-	// A leader that reports no LeaderRevision cannot merge.
 	knownLeader := f.record.Settings.LeaderRevision
-	for f.record.Revision != 0 && view.Settings.LeaderRevision != 0 && view.Settings.LeaderRevision != knownLeader {
+	for f.record.Revision != 0 && view.Settings.LeaderRevision != knownLeader {
 		interim := f.policy
 		interim.Holds = listHolds(slices.Concat(f.record.Cameras, view.Cameras))
 		f.store.RestorePolicy(interim)
@@ -123,11 +122,7 @@ func findDifference(record, view controlclient.Record) controlclient.Record {
 
 func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
-	unchangedSince := map[string]clock.Time{}
 	for _, camera := range record.Cameras {
-		if camera.SpecUnchangedSince != 0 {
-			unchangedSince[camera.ID] = max(camera.SpecUnchangedSince, record.Settings.ChangesLostUntil)
-		}
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
 		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
 		for _, epoch := range camera.Epochs {
@@ -138,7 +133,7 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	}
 	return volume.Policy{
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
-		Weights: weights, BytesPerSecond: rates, RateUnchangedSince: unchangedSince, UnexpiredEpochs: unexpiredEpochs,
+		Weights: weights, BytesPerSecond: rates, UnexpiredEpochs: unexpiredEpochs,
 		Record: volume.Record{Revision: record.Revision, Data: data},
 	}
 }

@@ -28,11 +28,10 @@ const (
 
 // appender writes batches to a succession of volumes. One goroutine uses it.
 type appender struct {
-	disk *disk
-	// ignoresQuota is set for the copying of held video, which runs inside a retention pass.
+	disk  *disk
+	class deletionClass
+	// ignoresQuota is set for the copies that precede the deletion of their source.
 	ignoresQuota bool
-	// isForOneAge is set for the repaired copies of an age class. All classes together preallocate one volume.
-	isForOneAge bool
 	// isOutOfSpace is set from an ENOSPC until the next success. It prevents further deletions on a
 	// file system where deleting frees no space.
 	isOutOfSpace bool
@@ -121,7 +120,7 @@ func (a *appender) createVolume() error {
 	s.mutex.Lock()
 	d.volumeCounter++
 	a.targetSize = min(d.getFullVolumeSize(), max(vfs.RoundUp(d.usedBytes/volumesPerUsedSpace), firstVolumeSize))
-	v := &volume{disk: d, id: uint64(d.volumeCounter)<<32 | uint64(rand.Uint32())}
+	v := &volume{disk: d, tier: a.class.tier, id: uint64(d.volumeCounter)<<32 | uint64(rand.Uint32())}
 	s.mutex.Unlock()
 	file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Create|vfs.Direct)
 	if err != nil {
@@ -140,8 +139,8 @@ func (a *appender) preallocate(requiredSize int64, mayEvict bool) error {
 		return nil
 	}
 	step := int64(preallocationStep)
-	if a.isForOneAge {
-		step = vfs.RoundUp(min(step, a.targetSize) / ageClassCount)
+	if a.class != (deletionClass{}) { // The other classes together preallocate about one volume.
+		step = vfs.RoundUp(min(step, a.targetSize/ageClassCount))
 	}
 	newSize := max(requiredSize, min(a.allocatedSize+step, a.targetSize))
 	if !a.reserveSpace(newSize) {

@@ -21,6 +21,7 @@ const (
 // summary is the decoded catalog frame of a volume.
 type summary struct {
 	size, indexSize int64
+	tier            budgetTier
 	extents         []summarizedExtent
 }
 
@@ -32,8 +33,12 @@ type summarizedExtent struct {
 
 // appendSummary encodes an indexed volume. The caller holds Store.mutex.
 func appendSummary(output []byte, v *volume) []byte {
-	return appendFrame(output, kindSummary, func(output []byte) []byte {
-		output = appendVarints(output, int64(v.id), v.size, v.indexSize)
+	kind, prefix := kindSummary, []int64{int64(v.id), v.size, v.indexSize}
+	if v.tier != tierReserved {
+		kind, prefix = kindTierSummary, append(prefix, int64(v.tier))
+	}
+	return appendFrame(output, kind, func(output []byte) []byte {
+		output = appendVarints(output, prefix...)
 		for _, e := range v.extents {
 			output = appendString(output, e.stream.camera)
 			output = appendVarints(output, int64(e.stream.epoch), int64(e.stream.watermark), int64(e.first), int64(e.length),
@@ -47,7 +52,7 @@ func appendSummary(output []byte, v *volume) []byte {
 func splitCatalog(data []byte) (summaries map[uint64]*decoder, frameCount int) {
 	summaries = map[uint64]*decoder{}
 	for len(data) > 0 {
-		input := parseFrame(data, kindSummary)
+		input := parseFrame(data, kindSummary, kindTierSummary)
 		if volumeID := uint64(input.readVarint()); input.err == nil {
 			summaries[volumeID], data = input, data[getFrameSize(data):]
 		} else if next := bytes.Index(data[1:], []byte(frameMagic)); next >= 0 {
@@ -62,6 +67,9 @@ func splitCatalog(data []byte) (summaries map[uint64]*decoder, frameCount int) {
 
 func parseSummary(input *decoder) (summary, error) {
 	result := summary{size: input.readVarint(), indexSize: input.readVarint()}
+	if input.kind == kindTierSummary {
+		result.tier = input.readTier()
+	}
 	for input.hasMore() {
 		key, watermark := streamKey{input.readString(), uint32(input.readVarint())}, uint64(input.readVarint())
 		e := &extent{

@@ -108,7 +108,6 @@ func (d *disk) start(space vfs.Space) {
 		var tasks sync.WaitGroup
 		for _, task := range []func(){
 			d.liveWriter.run, d.repairWriter.run, d.runIndexer, d.runRetention, d.runTrimming, d.runScrubber, d.runRecordWriter,
-			d.runExcessEviction,
 		} {
 			tasks.Go(task)
 		}

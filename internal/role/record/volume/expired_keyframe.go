@@ -15,16 +15,16 @@ import (
 const maxPresentationDelay = time.Second
 
 // findKeptTime returns the time of the keyframe on which the first unexpired frames of a stream depend, or an earlier
-// one if it is unknown. If no unexpired frame can depend on the stream, it returns policy.ExpiryTime.
-func (s *Store) findKeptTime(ctx context.Context, key streamKey, policy *Policy) clock.Time {
-	lookback := clock.Interval{Start: policy.ExpiryTime.Add(-cluster.MaxKeyframeDistance), End: policy.ExpiryTime + 1}
+// one if it is unknown. If no unexpired frame can depend on the stream, it returns the expiry time.
+func (s *Store) findKeptTime(ctx context.Context, key streamKey, limit expiry) clock.Time {
+	lookback := clock.Interval{Start: limit.time.Add(-cluster.MaxKeyframeDistance), End: limit.time + 1}
 	headers, err := s.ListHeaders(ctx, key.camera, key.epoch, 0, lookback, math.MaxInt)
 	if err != nil {
 		return lookback.Start
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	keptTime, latestKeyframe := lookback.Start, policy.ExpiryTime.Add(-maxPresentationDelay)
+	keptTime, latestKeyframe := lookback.Start, limit.time.Add(-maxPresentationDelay)
 	var end, contiguousKeyframe clock.Time
 	for _, header := range headers {
 		if header.Start != end {
@@ -42,14 +42,8 @@ func (s *Store) findKeptTime(ctx context.Context, key streamKey, policy *Policy)
 	}
 	// The last GOP of the stream can continue on other nodes, or in another epoch.
 	distance := cmp.Or(s.keyframeDistances[key.camera], cluster.MaxKeyframeDistance)
-	if end.Add(distance) <= latestKeyframe && end <= policy.getDeletionTime() {
-		return policy.ExpiryTime
+	if end.Add(distance) <= latestKeyframe && end <= limit.getDeletionTime() {
+		return limit.time
 	}
 	return keptTime
-}
-
-// mayHaveNeededKeyframe reports whether unexpired frames may depend on an expired volume, which is then deleted only for
-// its space. The caller holds Store.mutex.
-func (v *volume) mayHaveNeededKeyframe() bool {
-	return !v.isKeyframeObsolete && v.interval.End.Add(cluster.MaxKeyframeDistance) > v.disk.store.policy.ExpiryTime
 }

@@ -14,10 +14,11 @@ func (s *Store) GetExpiredRun(camera string, epoch uint32) segment.Run {
 	defer s.mutex.Unlock()
 	key := streamKey{camera, epoch}
 	if t := s.streams[key]; t != nil && s.policy != nil {
-		for index := t.countStartingBefore(s.policy.ExpiryTime) - 1; index >= 0; index-- {
+		expiryTime := s.policy.getExpiry(camera).time
+		for index := t.countStartingBefore(expiryTime) - 1; index >= 0; index-- {
 			if e := t.extents[index]; e.getLast() <= s.expiredRuns[key].Last {
 				break
-			} else if e.end <= s.policy.ExpiryTime {
+			} else if e.end <= expiryTime {
 				return e.getRun()
 			}
 		}

@@ -47,7 +47,7 @@ func FuzzBatchHeader(f *testing.F) {
 }
 
 func FuzzMetadataFiles(f *testing.F) {
-	index, _ := indexFile{5, vfs.BlockSize, [][]entry{makeEntries()}}.encode()
+	index, _ := indexFile{5, vfs.BlockSize, tierReserved, [][]entry{makeEntries()}}.encode()
 	f.Add(index)
 	f.Add(appendVarints(appendString(appendVarints(nil, 5, 4096, 100), "a"), 1, 0, 1, 4, 10, 4, 40, 20, 80))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -69,7 +69,7 @@ func FuzzMetadataFiles(f *testing.F) {
 }
 
 func TestIndexFileRoundTripsAndDetectsEveryFlippedByte(t *testing.T) {
-	expected := indexFile{5, vfs.BlockSize, [][]entry{makeEntries(), makeEntries()[2:]}}
+	expected := indexFile{5, vfs.BlockSize, tierReserved, [][]entry{makeEntries(), makeEntries()[2:]}}
 	data, expectedHandles := expected.encode()
 	actual, handles, err := parseIndexFile(data, 5)
 	require.NoError(t, err)

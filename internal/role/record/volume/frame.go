@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -23,6 +24,8 @@ const (
 	kindIndexHeader frameKind = 'I'
 	kindEntryBlock  frameKind = 'E'
 	kindSummary     frameKind = 'S'
+	// kindTierSummary is the summary of a volume above tierReserved.
+	kindTierSummary frameKind = 'T'
 	kindWatermarks  frameKind = 'H'
 	kindRecord      frameKind = 'R'
 )
@@ -53,7 +56,7 @@ func getFrameSize(data []byte) int64 {
 
 // parseFrame verifies the frame that starts data and returns a decoder of its payload. The decoder of
 // an invalid frame has its error set.
-func parseFrame(data []byte, kind frameKind) *decoder {
+func parseFrame(data []byte, kinds ...frameKind) *decoder {
 	size := getFrameSize(data)
 	switch {
 	case size == 0 || size > int64(len(data)) ||
@@ -64,14 +67,15 @@ func parseFrame(data []byte, kind frameKind) *decoder {
 			err: fmt.Errorf("%w: found version %d, expected %d: upgrade faircam", errUnsupportedVersion, data[12],
 				formatVersion),
 		}
-	case frameKind(data[13]) != kind:
+	case !slices.Contains(kinds, frameKind(data[13])):
 		return &decoder{err: errInvalidMetadata}
 	}
-	return &decoder{data: data[frameHeaderSize:size]}
+	return &decoder{kind: frameKind(data[13]), data: data[frameHeaderSize:size]}
 }
 
 // decoder reads fields from a payload. After the first error every read returns zero.
 type decoder struct {
+	kind frameKind
 	data []byte
 	err  error
 }

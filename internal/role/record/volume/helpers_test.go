@@ -2,8 +2,10 @@ package volume
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -104,6 +106,14 @@ func (f *fixture) followPolicy(policy Policy) {
 	applyPolicy := func() {
 		current := *f.followedPolicy.Load()
 		current.ExpiryTime = clock.FromStd(time.Now()).Add(-current.Retention)
+		current.CameraExpiries = maps.Clone(current.CameraExpiries)
+		for camera, own := range current.CameraExpiries {
+			own.Time = max(own.Time, clock.FromStd(time.Now()).Add(-cmp.Or(own.OwnRetention, current.Retention)))
+			current.CameraExpiries[camera] = own
+		}
+		if current.Retention == 0 {
+			current.ExpiryTime = 0
+		}
 		f.SetPolicy(current)
 	}
 	if f.followedPolicy.Swap(&policy) == nil {

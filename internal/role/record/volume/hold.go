@@ -30,13 +30,13 @@ func (d *disk) copyHeldSegments(v *volume, holdSet *holdSet) (copiedBytes int64,
 		d.store.mutex.Unlock()
 		return 0, false, nil
 	}
-	copiedBytes, err = d.copySegments(held)
+	copiedBytes, err = d.copySegments(held, tierReserved)
 	return copiedBytes, err == nil, err
 }
 
 // copySegments syncs segments in a new volume, which may use the headroom.
-func (d *disk) copySegments(segments []locatedSegment) (copiedBytes int64, err error) {
-	destination := appender{disk: d, ignoresQuota: true}
+func (d *disk) copySegments(segments []locatedSegment, tier budgetTier) (copiedBytes int64, err error) {
+	destination := appender{disk: d, class: deletionClass{tier: tier}, ignoresQuota: true}
 	defer destination.closeVolume()
 	for len(segments) > 0 {
 		var size int64

@@ -130,6 +130,7 @@ func (s *Store) linkExtent(v *volume, key streamKey, added *extent, watermark ui
 
 func (s *Store) extendBounds(changed *extent, watermark uint64) {
 	v := changed.volume
+	v.parts = nil
 	changed.stream.watermark, changed.stream.inventory = max(changed.stream.watermark, watermark), nil
 	v.interval = clock.Interval{
 		Start: min(cmp.Or(v.interval.Start, changed.start), changed.start), End: max(v.interval.End, changed.end),
@@ -140,6 +141,7 @@ func (s *Store) extendBounds(changed *extent, watermark uint64) {
 // unlinkExtent removes an extent from its stream, and reports whether it was there.
 func (s *Store) unlinkExtent(removed *extent) bool {
 	s.blockCache.Remove(removed)
+	removed.volume.parts = nil
 	t := removed.stream
 	start := t.seekSequence(removed.first)
 	offset := slices.Index(t.extents[start:t.countStartingBy(removed.first)], removed)

@@ -21,12 +21,17 @@ const entryTimeErrorShift = 6
 type indexFile struct {
 	volumeID    uint64
 	coveredSize int64 // the entries describe the batches before this offset
+	tier        budgetTier
 	blocks      [][]entry
 }
 
 func (f indexFile) encode() (data []byte, handles []blockHandle) {
 	data = appendFrame(nil, kindIndexHeader, func(output []byte) []byte {
-		return appendVarints(output, int64(f.volumeID), f.coveredSize, int64(len(f.blocks)))
+		output = appendVarints(output, int64(f.volumeID), f.coveredSize, int64(len(f.blocks)))
+		if f.tier != tierReserved {
+			output = appendVarints(output, int64(f.tier))
+		}
+		return output
 	})
 	for _, entries := range f.blocks {
 		start := len(data)
@@ -40,6 +45,9 @@ func parseIndexFile(data []byte, volumeID uint64) (result indexFile, handles []b
 	input := parseFrame(data, kindIndexHeader)
 	result = indexFile{volumeID: uint64(input.readVarint()), coveredSize: input.readVarint()}
 	blockCount := input.readVarint()
+	if input.hasMore() {
+		result.tier = input.readTier()
+	}
 	input.require(result.volumeID == volumeID && result.coveredSize >= 0)
 	if input.err != nil {
 		return indexFile{}, nil, input.err
@@ -55,6 +63,12 @@ func parseIndexFile(data []byte, volumeID uint64) (result indexFile, handles []b
 		offset += size
 	}
 	return result, handles, nil
+}
+
+func (d *decoder) readTier() budgetTier {
+	tier := d.readVarint()
+	d.require(0 <= tier && tier <= int64(tierExcess))
+	return budgetTier(tier)
 }
 
 // appendEntryBlock encodes contiguous entries, each as its difference from the previous one.

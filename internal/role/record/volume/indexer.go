@@ -63,7 +63,7 @@ func (d *disk) indexVolume(v *volume) error {
 func (d *disk) snapshotEntries(v *volume) (volumeState, map[*extent]int, indexFile) {
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
-	blockIndexes, contents := map[*extent]int{}, indexFile{volumeID: v.id, coveredSize: v.size}
+	blockIndexes, contents := map[*extent]int{}, indexFile{volumeID: v.id, coveredSize: v.size, tier: v.tier}
 	if v.state <= volumeClosed {
 		for index, e := range v.extents {
 			blockIndexes[e], contents.blocks = index, append(contents.blocks, *e.entries)

@@ -10,14 +10,15 @@ import (
 
 // policyVersion has the parts of a Policy that decide which segments are overdue.
 type policyVersion struct {
-	expiryTime clock.Time
-	holds      *holdSet
+	expiries *expirySet
+	holds    *holdSet
 }
 
 // trimmedExtent is an extent that has overdue segments, with the entries that remain of it.
 type trimmedExtent struct {
-	original  *extent
-	remaining [][]entry
+	original   *extent
+	expiryTime clock.Time // of its camera
+	remaining  [][]entry
 	// lastOverdue is the last of the removed segments.
 	lastOverdue deletionWatermark
 }
@@ -28,6 +29,7 @@ func (d *disk) runTrimming() {
 		select {
 		case <-d.trimSignal:
 			d.dropOverdueExtents()
+			d.compactVolumes()
 		case <-d.store.ctx.Done():
 			return
 		}
@@ -39,12 +41,12 @@ func (d *disk) runTrimming() {
 func (d *disk) dropOverdueExtents() {
 	s := d.store
 	s.mutex.Lock()
-	policy, holds := s.policy, s.holds
+	policy, holds, expiries := s.policy, s.holds, s.expiries
 	s.mutex.Unlock()
-	if policy == nil || policy.Retention == 0 {
+	if policy == nil {
 		return
 	}
-	version, keptTimes := policyVersion{policy.ExpiryTime, holds}, map[streamKey]clock.Time{}
+	version, keptTimes := policyVersion{expiries, holds}, map[streamKey]clock.Time{}
 	ctx, cancel := context.WithTimeout(s.ctx, hungCommitTime)
 	defer cancel()
 	for _, v := range d.selectVolumes(func(v *volume) bool { return v.needsTrimming(version) }) {
@@ -54,16 +56,18 @@ func (d *disk) dropOverdueExtents() {
 		var trimmed []trimmedExtent
 		hasNeededKeyframe := false
 		for _, e := range extents {
-			if e.start >= policy.ExpiryTime {
+			limit := policy.getExpiry(e.stream.camera)
+			if e.start >= limit.time || limit.retention == 0 {
 				hasNeededKeyframe = true
 				continue
 			}
 			key := e.stream.streamKey
 			if _, isKnown := keptTimes[key]; !isKnown {
-				keptTimes[key] = s.findKeptTime(ctx, key, policy)
+				keptTimes[key] = s.findKeptTime(ctx, key, limit)
 			}
 			hasNeededKeyframe = hasNeededKeyframe || e.end > keptTimes[key]
 			if result, hasOverdue := s.trimExtent(ctx, e, keptTimes[key], holds); hasOverdue {
+				result.expiryTime = limit.time
 				trimmed = append(trimmed, result)
 			}
 		}
@@ -84,9 +88,10 @@ func (d *disk) dropOverdueExtents() {
 // needsTrimming is called under Store.mutex.
 func (v *volume) needsTrimming(version policyVersion) bool {
 	d := v.disk
-	isDeletedNext := v.isExpired() && !v.mayHaveNeededKeyframe()
-	return v.isDeletable() && v.state >= volumeIndexed && d.lastError == nil && v.getCounter() < d.expiryCounterLimit &&
-		v.interval.Start < version.expiryTime && v.trimmedBy != version && !isDeletedNext
+	isDeletedNext := v.isExpired() && !v.isKeptUntilSpaceIsNeeded()
+	return v.isDeletable() && v.state >= volumeIndexed && d.lastError == nil && v.isCoveredByPolicy() &&
+		v.trimmedBy != version && !isDeletedNext &&
+		v.hasPart(func(video clock.Interval, limit expiry) bool { return limit.retention != 0 && video.Start < limit.time })
 }
 
 // trimExtent keeps the segments of e that end after keptTime or are held. It keeps all if an index is unreadable.
@@ -149,7 +154,10 @@ func (d *disk) replaceExtents(v *volume, trimmed []trimmedExtent, version policy
 	defer v.fileMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil || s.holds != version.holds || s.policy.ExpiryTime < version.expiryTime || v.state == volumeDeleted {
+	isRevoked := slices.ContainsFunc(trimmed, func(result trimmedExtent) bool {
+		return s.policy.getExpiry(result.original.stream.camera).time < result.expiryTime
+	})
+	if err != nil || s.holds != version.holds || isRevoked || v.state == volumeDeleted {
 		v.trimmedBy = policyVersion{}
 		return
 	}
@@ -168,7 +176,7 @@ func (d *disk) replaceExtents(v *volume, trimmed []trimmedExtent, version policy
 		}
 	}
 	v.extents = slices.DeleteFunc(v.extents, func(e *extent) bool { return replaced[e] })
-	v.interval.Start, v.state = v.interval.End, volumeIndexed
+	v.interval.Start, v.state, v.parts = v.interval.End, volumeIndexed, nil
 	for _, e := range v.extents {
 		v.interval.Start = min(v.interval.Start, e.start)
 	}

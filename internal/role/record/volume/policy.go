@@ -17,31 +17,18 @@ type Policy struct {
 	ExpiryTime clock.Time
 	// Retention bounds the age of an open volume. With zero, expired video stays until its space is needed.
 	Retention time.Duration
+	// CameraExpiries has the cameras to which ExpiryTime or Retention does not apply.
+	CameraExpiries map[string]CameraExpiry
 	// Holds lists, by camera, the intervals whose segments are never deleted. See ExtendToKeyframe.
 	Holds map[string][]clock.Interval
 	// Weights has each camera's share of a backlogged disk, which is its declared bitrate in Mbit/s.
 	Weights map[string]int
-	// BytesPerSecond has each camera's declared bitrate. A camera without one has no excess.
+	// BytesPerSecond has each camera's declared bitrate. A camera without one has no budget.
 	BytesPerSecond map[string]float64
-	// RateUnchangedSince has a time since which control has not changed a camera's bitrate, or zero.
-	RateUnchangedSince map[string]clock.Time
-	// UnexpiredEpochs lists, by camera, the epochs that may have video after ExpiryTime.
+	// UnexpiredEpochs lists, by camera, the epochs that may have video after its expiry time.
 	UnexpiredEpochs map[string][]uint32
 	// Record is written to every disk, and returned by GetRecoveredRecord after a restart.
 	Record Record
-}
-
-// getDeletionTime precedes ExpiryTime, because the first unexpired frames depend on an expired keyframe.
-func (p *Policy) getDeletionTime() clock.Time {
-	return p.ExpiryTime.Add(-cluster.ComputeDeletionDelay(p.Retention))
-}
-
-// getMaxVolumeAge returns how long a volume may be open. p may be nil.
-func (p *Policy) getMaxVolumeAge() time.Duration {
-	if p == nil || p.Retention == 0 {
-		return maxVolumeAge
-	}
-	return min(maxVolumeAge, p.Retention/volumesPerRetention)
 }
 
 // holdSet is one version of Policy.Holds. Its address identifies that version.
@@ -83,11 +70,13 @@ func (s *Store) SetPolicy(policy Policy) {
 		for _, v := range d.volumes {
 			if v.state == volumeOpen {
 				d.expiryCounterLimit = min(d.expiryCounterLimit, v.getCounter())
+			} else {
+				v.wasClosedAtPolicy = true
 			}
 		}
 	}
 	s.dropUnusedWatermarks(&policy)
-	s.updateRateLimits(&policy)
+	maps.DeleteFunc(s.budgets, func(camera string, _ *budgetAccount) bool { return policy.BytesPerSecond[camera] == 0 })
 	s.applyPolicy(&policy)
 }
 
@@ -102,9 +91,10 @@ func (s *Store) applyPolicy(policy *Policy) {
 	if s.holds == nil || !maps.EqualFunc(s.holds.byCamera, policy.Holds, slices.Equal) {
 		s.holds = &holdSet{policy.Holds}
 	}
+	s.updateExpiries(policy)
 	s.policy = policy
 	for camera, eviction := range s.evictions {
-		eviction.Start = max(eviction.Start, policy.ExpiryTime)
+		eviction.Start = max(eviction.Start, policy.getExpiry(camera).time)
 		s.evictions[camera] = eviction
 	}
 	for _, d := range s.disks {

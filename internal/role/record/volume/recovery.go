@@ -103,18 +103,19 @@ func (d *disk) readVolume(id uint64, hasIndex bool, catalogFrame *decoder) (reco
 	v := &volume{disk: d, id: id, state: volumeCataloged}
 	if hasIndex && catalogFrame != nil {
 		if cataloged, err := parseSummary(catalogFrame); err == nil {
+			v.tier = cataloged.tier
 			return recoveredVolume{volume: v, summary: cataloged}, nil
 		}
 	}
 	if indexed, err := d.summarizeIndexFile(v); err == nil {
-		v.state = volumeIndexed
+		v.state, v.tier = volumeIndexed, indexed.tier
 		return recoveredVolume{volume: v, summary: indexed}, nil
 	}
 	// An unusable checkpoint parses as an empty one, so the scan then starts at offset zero.
 	data, _ := vfs.ReadFile(d.fs, v.getPath(checkpointSuffix))
 	checkpoint, _, _ := parseIndexFile(data, id)
 	scanned, err := d.scanVolume(v, checkpoint.coveredSize)
-	v.state, v.size, v.allocatedSize = volumeClosed, scanned.size, scanned.fileSize
+	v.state, v.size, v.allocatedSize, v.tier = volumeClosed, scanned.size, scanned.fileSize, checkpoint.tier
 	return recoveredVolume{volume: v, entries: append(slices.Concat(checkpoint.blocks...), scanned.entries...)}, err
 }
 
@@ -124,7 +125,7 @@ func (d *disk) summarizeIndexFile(v *volume) (summary, error) {
 		return summary{}, err
 	}
 	contents, handles, err := parseIndexFile(data, v.id)
-	result := summary{size: contents.coveredSize, indexSize: int64(len(data))}
+	result := summary{size: contents.coveredSize, indexSize: int64(len(data)), tier: contents.tier}
 	for index, entries := range contents.blocks {
 		summarized, last := summarizeEntries(entries), entries[len(entries)-1].header
 		summarized.block = handles[index]

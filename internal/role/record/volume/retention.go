@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -14,11 +15,10 @@ import (
 
 // retentionPass is the state at the start of one round of deletions.
 type retentionPass struct {
-	holds *holdSet
-	// keepsExpired means that expired volumes are deleted only to remove excessBytes.
-	keepsExpired bool
-	excessBytes  int64
-	// candidates has the expired volumes and then, if the pass may evict, the others. Each part is oldest first.
+	holds       *holdSet
+	excessBytes int64
+	// candidates has the expired volumes and then those that the pass may evict. Each part is in the order of
+	// getEvictionRank.
 	candidates []deletion
 }
 
@@ -26,33 +26,10 @@ type retentionPass struct {
 type deletion struct {
 	volume *volume
 	cause  cluster.GapCause
-	end    clock.Time
+	rank   clock.Time
 	size   int64
-	// mayHaveNeededKeyframe keeps an expired volume unless its space is needed.
-	mayHaveNeededKeyframe bool
-	// excess, if set, has the only extents that were not copied to another volume.
-	excess *excessSet
-}
-
-// listRemovedExtents is called under Store.mutex.
-func (deleted deletion) listRemovedExtents() []*extent {
-	if deleted.excess == nil {
-		return deleted.volume.extents
-	}
-	return slices.DeleteFunc(slices.Clone(deleted.volume.extents), func(e *extent) bool {
-		return !deleted.excess.containsExtent(e)
-	})
-}
-
-// sumRemovedBytes is called under Store.mutex.
-func (deleted deletion) sumRemovedBytes() (removedBytes int64) {
-	if deleted.excess == nil {
-		return deleted.volume.size
-	}
-	for _, e := range deleted.listRemovedExtents() {
-		removedBytes += int64(e.bytes)
-	}
-	return removedBytes
+	// The volume is deleted only while retentionPass.excessBytes is above excessThreshold.
+	excessThreshold int64
 }
 
 func (d *disk) runRetention() {
@@ -78,16 +55,15 @@ func (d *disk) runRetention() {
 }
 
 // reclaimSpace deletes expired volumes so that requiredBytes fit beside the headroom, or all of them if there is a
-// retention. It continues with unexpired volumes only if mayEvict is set or admitLiveWrite has requested it.
+// retention. It continues with video above the budgets while the cluster is short of space, and with other unexpired
+// volumes only if mayEvict is set or admitLiveWrite has requested it.
 func (d *disk) reclaimSpace(requiredBytes int64, mayEvict bool) {
 	d.reclaimMutex.Lock()
 	defer d.reclaimMutex.Unlock()
 	pass := d.beginPass(requiredBytes, mayEvict)
 	var deletions []deletion
 	for _, candidate := range pass.candidates {
-		if pass.excessBytes <= 0 && (pass.keepsExpired || candidate.cause != cluster.CauseExpired) {
-			break
-		} else if pass.excessBytes <= 0 && candidate.mayHaveNeededKeyframe {
+		if pass.excessBytes <= candidate.excessThreshold {
 			continue
 		}
 		copiedBytes, isDeletable, err := d.copyHeldSegments(candidate.volume, pass.holds)
@@ -117,20 +93,32 @@ func (d *disk) beginPass(requiredBytes int64, mayEvict bool) retentionPass {
 	}
 	var expired, unexpired []deletion
 	for _, v := range d.volumes {
-		switch size := v.allocatedSize + v.indexSize; {
+		candidate := deletion{volume: v, cause: cluster.CauseDiskFull, size: v.allocatedSize + v.indexSize}
+		switch {
 		case !v.isDeletable():
 		case v.isExpired():
-			expired = append(expired, deletion{v, cluster.CauseExpired, v.interval.End, size, v.mayHaveNeededKeyframe(), nil})
+			if !v.isKeptUntilSpaceIsNeeded() {
+				candidate.excessThreshold = math.MinInt64
+			}
+			candidate.cause, candidate.rank = cluster.CauseExpired, v.interval.End
+			expired = append(expired, candidate)
+		case v.tier != tierReserved && s.isSpaceShort.Load():
+			candidate.excessThreshold = -int64(evictionShares[v.tier] * float64(d.spaceLimit))
+			fallthrough
 		case mayEvict:
-			unexpired = append(unexpired, deletion{v, cluster.CauseDiskFull, v.interval.End, size, false, nil})
+			candidate.rank = v.getEvictionRank()
+			unexpired = append(unexpired, candidate)
 		}
 	}
-	compareEnds := func(a, b deletion) int { return cmp.Compare(a.end, b.end) }
-	slices.SortFunc(expired, compareEnds)
-	slices.SortFunc(unexpired, compareEnds)
+	compareRanks := func(a, b deletion) int { return cmp.Compare(a.rank, b.rank) }
+	slices.SortFunc(expired, compareRanks)
+	slices.SortFunc(unexpired, compareRanks)
+	// An expired volume is never kept at the cost of an unexpired one.
+	for index := 0; index < len(expired) && len(unexpired) > 0; index++ {
+		expired[index].excessThreshold = min(expired[index].excessThreshold, unexpired[0].excessThreshold)
+	}
 	return retentionPass{
-		holds: s.holds, keepsExpired: s.policy.Retention == 0, excessBytes: d.getExcessBytes() + requiredBytes,
-		candidates: slices.Concat(expired, unexpired),
+		holds: s.holds, excessBytes: d.getExcessBytes() + requiredBytes, candidates: slices.Concat(expired, unexpired),
 	}
 }
 
@@ -175,7 +163,7 @@ func (d *disk) computeWatermarks(deletions []deletion) map[string]deletionWaterm
 
 // advanceWatermarks is called under Store.mutex.
 func (deleted deletion) advanceWatermarks(watermarks map[string]deletionWatermark) {
-	for _, e := range deleted.listRemovedExtents() {
+	for _, e := range deleted.volume.extents {
 		if e.end > watermarks[e.stream.camera].End {
 			watermarks[e.stream.camera] = deletionWatermark{e.getRun(), deleted.cause}
 		}
@@ -194,7 +182,7 @@ func (d *disk) deleteVolume(deleted deletion, holds *holdSet) error {
 	deleted.advanceWatermarks(s.deletionWatermarks)
 	if deleted.cause == cluster.CauseDiskFull {
 		d.lastFullAt = time.Now()
-		d.counters.EvictedBytes += deleted.sumRemovedBytes()
+		d.counters.EvictedBytes += v.size
 		s.recordEviction(deleted)
 	} else {
 		if time.Since(d.lastFullAt) >= fullAlarmDuration {

@@ -68,13 +68,13 @@ func (s *Store) listWorkingWriters(isRepair bool, now time.Time) (writers []*wri
 	return writers
 }
 
-// requestEviction selects the disk with the oldest unheld video, and starts a deletion there if admitLiveWrite agrees.
+// requestEviction selects the disk whose volume is evicted first, and starts a deletion there if admitLiveWrite agrees.
 func (s *Store) requestEviction(writers []*writer, pending *write, now time.Time) (*writer, error) {
 	selected := slices.MinFunc(writers, func(a, b *writer) int {
-		return cmp.Compare(a.disk.getOldestDeletableEnd(), b.disk.getOldestDeletableEnd())
+		return cmp.Compare(a.disk.getLowestEvictionRank(), b.disk.getLowestEvictionRank())
 	})
 	if !s.admitLiveWrite(pending, now) {
-		return nil, segment.EvictionRequiredError{OldestEvictable: selected.disk.getOldestDeletableEnd()}
+		return nil, segment.EvictionRequiredError{OldestEvictable: selected.disk.getLowestEvictionRank()}
 	}
 	selected.disk.evictionBytes = max(selected.disk.evictionBytes, int64(len(pending.Body.Bytes)), 1)
 	selected.disk.reclaimSignal.notify()

@@ -35,16 +35,18 @@ func (s *Store) GetEviction(camera string) Eviction {
 // recordEviction is called under Store.mutex.
 func (s *Store) recordEviction(deleted deletion) {
 	v, now := deleted.volume, s.options.Now()
-	for _, e := range deleted.listRemovedExtents() {
+	for _, e := range v.extents {
 		previous, start := s.evictions[e.stream.camera], e.start
 		if previous.Start < previous.End {
 			start = min(start, previous.Start)
 		}
-		s.evictions[e.stream.camera] = Eviction{Start: max(start, s.policy.ExpiryTime), End: max(previous.End, e.end), Time: now}
+		start = max(start, s.policy.getExpiry(e.stream.camera).time)
+		s.evictions[e.stream.camera] = Eviction{Start: start, End: max(previous.End, e.end), Time: now}
 	}
 	for _, d := range s.disks {
 		for _, other := range d.volumes {
-			if other.state == volumeOpen && other.segmentCount > 0 && other.interval.Start < v.interval.End {
+			if other.state == volumeOpen && other.segmentCount > 0 &&
+				other.getEvictionRank().Add(other.interval.Start.Sub(other.interval.End)) < v.getEvictionRank() {
 				other.precedesEviction = true
 			}
 		}
@@ -88,15 +90,15 @@ func (d *disk) countExpiredBytes() {
 	}
 }
 
-// getOldestDeletableEnd returns the end of the volume that an eviction would delete, or clock.MaxTime.
-func (d *disk) getOldestDeletableEnd() clock.Time {
-	oldest := clock.MaxTime
+// getLowestEvictionRank returns the rank of the volume that an eviction would delete, or clock.MaxTime.
+func (d *disk) getLowestEvictionRank() clock.Time {
+	lowest := clock.MaxTime
 	for _, v := range d.volumes {
 		if v.isDeletable() {
-			oldest = min(oldest, v.interval.End)
+			lowest = min(lowest, v.getEvictionRank())
 		}
 	}
-	return oldest
+	return lowest
 }
 
 // distributeQuota divides Options.QuotaBytes equally among the usable disks, except that a disk with more

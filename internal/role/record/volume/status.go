@@ -2,6 +2,7 @@ package volume
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -109,24 +110,38 @@ func (s *Store) GetNewestVideo() clock.Time {
 	return s.newestVideo
 }
 
-// ListUsage describes the volumes of the working disks, except those that are wholly held. It returns at most maxCount
-// buckets of expired volumes, and then at most maxCount of unexpired ones.
-func (s *Store) ListUsage(maxCount int) []cluster.UsageBucket {
-	var expired, unexpired []cluster.UsageBucket
+// ListUsage describes the volumes of the working disks, except those that are wholly held. For each retention, the
+// cluster's first, it returns at most maxCount buckets of expired volumes, and then at most maxCount of unexpired ones.
+func (s *Store) ListUsage(maxCount int) (buckets []cluster.UsageBucket) {
+	expired, unexpired := map[time.Duration][]cluster.UsageBucket{}, map[time.Duration][]cluster.UsageBucket{}
 	s.mutex.Lock()
 	for _, d := range s.disks {
 		for _, v := range d.volumes {
-			switch usage := (cluster.UsageBucket{End: v.interval.End, Bytes: v.size + v.indexSize}); {
-			case d.lastError != nil || v.pinnedBy != nil || len(v.extents) == 0:
-			case v.isExpired():
-				expired = append(expired, usage)
-			default:
-				unexpired = append(unexpired, usage)
+			if d.lastError != nil || v.pinnedBy != nil {
+				continue
+			}
+			usage, totalBytes := unexpired, 1.0
+			if v.isExpired() {
+				usage = expired
+			}
+			for _, part := range v.listParts() {
+				totalBytes += float64(part.bytes)
+			}
+			for _, part := range v.listParts() {
+				usage[part.ownRetention] = append(usage[part.ownRetention], cluster.UsageBucket{
+					End: part.interval.End, OwnRetention: part.ownRetention,
+					Bytes: int64(float64(part.bytes+1) / totalBytes * float64(v.size+v.indexSize)),
+				})
 			}
 		}
 	}
 	s.mutex.Unlock()
-	return append(mergeUsage(expired, maxCount), mergeUsage(unexpired, maxCount)...)
+	retentions := slices.AppendSeq(slices.Collect(maps.Keys(expired)), maps.Keys(unexpired))
+	slices.Sort(retentions)
+	for _, retention := range slices.Compact(retentions) {
+		buckets = slices.Concat(buckets, mergeUsage(expired[retention], maxCount), mergeUsage(unexpired[retention], maxCount))
+	}
+	return buckets
 }
 
 // mergeUsage merges volumes into at most maxCount buckets of about equal size, oldest first.
@@ -139,7 +154,7 @@ func mergeUsage(volumes []cluster.UsageBucket, maxCount int) []cluster.UsageBuck
 	var buckets []cluster.UsageBucket
 	for _, next := range volumes {
 		if last := len(buckets) - 1; last >= 0 && buckets[last].Bytes <= totalBytes/int64(maxCount) {
-			buckets[last] = cluster.UsageBucket{End: next.End, Bytes: buckets[last].Bytes + next.Bytes}
+			buckets[last].End, buckets[last].Bytes = next.End, buckets[last].Bytes+next.Bytes
 		} else {
 			buckets = append(buckets, next)
 		}

@@ -33,14 +33,9 @@ type Store struct {
 	removalCount       atomic.Int64
 	isSpaceShort       atomic.Bool
 
-	// usageMutex guards usageSummaries. It is taken before mutex.
-	usageMutex     sync.Mutex
-	usageSummaries map[string]usageSummary
-
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.
 	mutex              sync.Mutex
-	rateLimits         map[string]rateLimit
-	peerUsage          map[string][]UsageRun
+	budgets            map[string]*budgetAccount
 	streams            map[streamKey]*stream
 	deletionWatermarks map[string]deletionWatermark
 	expiredRuns        map[streamKey]segment.Run
@@ -52,8 +47,9 @@ type Store struct {
 	routes     map[routeKey]*writer
 	blockCache *sizedCache[*extent, []entry]
 	tailCache  *sizedCache[segmentKey, tailEntry]
-	policy     *Policy  // nil until SetPolicy or RestorePolicy
-	holds      *holdSet // replaced only when Policy.Holds changes
+	policy     *Policy    // nil until SetPolicy or RestorePolicy
+	expiries   *expirySet // nil while policy is
+	holds      *holdSet   // replaced only when Policy.Holds changes
 	// recoveredRecord is the newest Record that was found on a disk.
 	recoveredRecord Record
 	newestVideo     clock.Time
@@ -79,7 +75,7 @@ func Open(options Options) (*Store, error) {
 		options: options, lossSignal: newSignal(), recordStoredSignal: newSignal(), tailCache: newTailCache(),
 		streams: map[streamKey]*stream{}, deletionWatermarks: map[string]deletionWatermark{}, routes: map[routeKey]*writer{},
 		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{}, expiredRuns: map[streamKey]segment.Run{},
-		keyframeDistances: map[string]time.Duration{},
+		keyframeDistances: map[string]time.Duration{}, budgets: map[string]*budgetAccount{},
 	}
 	s.blockCache = newBlockCache(blockCacheBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -35,6 +35,7 @@ const (
 type volume struct {
 	disk *disk
 	id   uint64 // a counter in the high 32 bits, random in the low 32
+	tier budgetTier
 	// fileMutex serializes indexing, reindexing and deletion. It guards the result of the last failed reindexing.
 	fileMutex sync.Mutex
 	scanError error
@@ -49,9 +50,13 @@ type volume struct {
 	extents       []*extent
 	lastExtents   map[streamKey]*extent // the extents that an append can extend
 	segmentCount  int
+	parts         []volumePart // caches listParts
 	// uncheckpointedBatches counts the batches after checkpointOffset, which recovery has to scan.
 	uncheckpointedBatches int
 	checkpointOffset      int64
+	// wasClosedAtPolicy means that the volume was closed when a policy arrived. It is not stored, so after a restart
+	// disk.expiryCounterLimit stands in for it.
+	wasClosedAtPolicy bool
 	// pinnedBy is the set of holds under which every segment of the volume is held.
 	pinnedBy *holdSet
 	// trimmedBy is the policy of the last dropOverdueExtents. isKeyframeObsolete means that it found no segment that is
@@ -70,13 +75,6 @@ func (v *volume) getCounter() uint32 { return uint32(v.id >> 32) }
 func (v *volume) isDeletable() bool {
 	holds := v.disk.store.holds
 	return holds != nil && v.state != volumeOpen && v.pinnedBy != holds
-}
-
-// isExpired reports whether the volume ends at or before the deletion time and was closed before that time was
-// received. The caller holds Store.mutex.
-func (v *volume) isExpired() bool {
-	policy := v.disk.store.policy
-	return policy != nil && v.interval.End <= policy.getDeletionTime() && v.getCounter() < v.disk.expiryCounterLimit
 }
 
 func (v *volume) getPath(suffix string) string {

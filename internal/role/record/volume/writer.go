@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 )
 
@@ -41,10 +40,9 @@ const (
 type writer struct {
 	disk     *disk
 	isRepair bool
-	appender appender
-	// ageAppenders has the open volumes of the repair writer by age class, except that appender has class zero.
-	ageAppenders map[clock.Time]*appender
-	watchdog     *time.Timer // runs handleSlowCommit
+	// appenders has the open volumes.
+	appenders map[deletionClass]*appender
+	watchdog  *time.Timer // runs handleSlowCommit
 	// queuedSignal reports a first queued write or an overdue volume, and fullSignal a full batch.
 	queuedSignal, fullSignal signal
 
@@ -63,12 +61,11 @@ type writer struct {
 }
 
 func newWriter(d *disk, isRepair bool) *writer {
-	w := &writer{
-		disk: d, isRepair: isRepair, queuedSignal: newSignal(), fullSignal: newSignal(), weights: map[string]int{},
+	return &writer{
+		appenders: map[deletionClass]*appender{},
+		disk:      d, isRepair: isRepair, queuedSignal: newSignal(), fullSignal: newSignal(), weights: map[string]int{},
 		queue: fairqueue.NewScheduler[*write](fairqueue.Config{Policy: d.store.options.Scheduler, Quantum: writeQuantum}),
 	}
-	w.appender, w.ageAppenders = appender{disk: d, onClose: w.clearRoutes}, map[clock.Time]*appender{}
-	return w
 }
 
 // getBatchLimit is called under Store.mutex.
@@ -168,9 +165,7 @@ func (w *writer) waitForSignal(awaited signal, timeout <-chan time.Time) {
 
 func (w *writer) commitWrites(writes []*write, size int64) {
 	d, s := w.disk, w.disk.store
-	commit := w.appender.commit
 	if w.isRepair {
-		commit = w.commitByAge
 		// This cannot fail: the context never ends, and the empty key has no other waiter.
 		release, _ := d.ioScheduler.acquire(context.Background(), classRepair, "", size)
 		defer release()
@@ -180,10 +175,10 @@ func (w *writer) commitWrites(writes []*write, size int64) {
 	s.mutex.Unlock()
 
 	w.watchdog.Reset(slowCommitTime)
-	err := commit(writes)
+	syncTime, err := w.commitByClass(writes)
 	w.watchdog.Stop()
 
-	w.recordCommit(err)
+	w.recordCommit(syncTime, err)
 	if err != nil {
 		d.logError("commit failed", "segments", len(writes), "error", err)
 		w.rerouteQueue()
@@ -193,7 +188,7 @@ func (w *writer) commitWrites(writes []*write, size int64) {
 	}
 }
 
-func (w *writer) recordCommit(err error) {
+func (w *writer) recordCommit(syncTime time.Duration, err error) {
 	d, now := w.disk, time.Now()
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
@@ -206,7 +201,7 @@ func (w *writer) recordCommit(err error) {
 		d.outOfSpaceSince = now
 	}
 	w.inFlight, w.lastCommitTime = nil, now.Sub(w.commitStart)
-	w.lastSyncTime = w.appender.lastSyncTime
+	w.lastSyncTime = syncTime
 	w.behindDuration += w.lastCommitTime
 	d.counters.Commits++
 	d.counters.CommitTime += w.lastCommitTime

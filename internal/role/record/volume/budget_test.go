@@ -3,6 +3,7 @@ package volume
 import (
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const declaredSegmentSize = 50_000
@@ -62,7 +63,8 @@ func TestCameraAboveItsBitrateCostsOtherCamerasNoVideo(t *testing.T) {
 			for _, store := range []*fixture{f, f.reopenAfterCrash()} {
 				store.requireStored("a", 201, 300)
 				store.requireStored("b", 201, 300)
-				store.requireStored("c", 251, 300)
+				unexpired := slices.DeleteFunc(store.verifySegments("c"), func(sequence uint64) bool { return sequence <= 200 })
+				require.GreaterOrEqual(t, len(unexpired), 50, "c keeps its budget")
 				store.verifySegments("a")
 				require.Subset(t, store.verifySegments("c"), []uint64{3, 4}, "held")
 			}
@@ -91,7 +93,8 @@ func (f busyFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func TestCameraAboveItsBitrateCostsOtherCamerasNoVideoOnABusyDisk(t *testing.T) {
 	runWithBudgets(t, Options{FS: vfs.NewFaulty(busyDevice{vfs.NewMemory()})}, nil, func(t *testing.T, f *fixture) {
 		f.recordWithExcess(1, 300, 2)
-		knownbug.ExpectFailure(t, "within-contract-fills-disks", func(t knownbug.T) { require.Zero(t, f.GetEviction("a")) })
+		require.Zero(t, f.GetEviction("a"))
+		require.Zero(t, f.GetStatus()[0].ReadBytes, "no volume is rewritten")
 		require.NoError(t, f.Close())
 		time.Sleep(time.Second) // A canceled read ends.
 	})
@@ -110,43 +113,6 @@ func TestExcessStaysWhileSpaceIsSpare(t *testing.T) {
 		}
 		time.Sleep(2 * maintenanceInterval)
 		require.Zero(t, f.GetEviction("c"), "other nodes have space")
-	})
-}
-
-func (f *fixture) getAvailableShare() float64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.disks[0].getAvailableShare()
-}
-
-func TestPowerLossDuringTheEvictionOfExcessKeepsOtherVideo(t *testing.T) {
-	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
-		f.SetSpaceShort(false)
-		last := uint64(88)
-		f.recordWithExcess(1, last, 2)
-		for f.getAvailableShare() >= excessEvictionShare { // The preallocated space depends on how appends were batched.
-			last++
-			f.recordWithExcess(last, last, 2)
-		}
-		var images []*vfs.Memory
-		random := rand.New(rand.NewPCG(1, 2))
-		f.faulty.SetFaults(vfs.Faults{SyncDelay: 10 * time.Millisecond})
-		f.SetSpaceShort(true)
-		for range 300 {
-			time.Sleep(5 * time.Millisecond)
-			if len(f.listFiles(volumeSuffix)) != len(f.listFiles(indexSuffix))+1 { // Only the live volume has no index.
-				images = append(images, f.memory.Crash(random))
-			}
-		}
-		require.NotZero(t, f.GetEviction("c"))
-		require.NotEmpty(t, images)
-		for _, image := range append(images, f.memory.Crash(random)) {
-			store := f.openOn(image)
-			store.requireRuns("a", makeRun(1, last))
-			store.requireRuns("b", makeRun(1, last))
-			store.requireStored("c", 60, last)
-			require.NoError(t, store.Close())
-		}
 	})
 }
 
@@ -190,108 +156,82 @@ func TestVideoBeforeABitrateWasLoweredIsNotExcess(t *testing.T) {
 	})
 }
 
-// openPeer returns the store of another record node, whose video f counts.
-func (f *fixture) openPeer() *fixture {
-	peer := f.openOn(vfs.NewMemory())
-	peer.followPolicy(*f.followedPolicy.Load())
-	f.goroutines.Go(func() {
-		f.FollowPeerUsage(f.ctx, func(cameras []string) []map[string][]UsageRun {
-			return []map[string][]UsageRun{peer.ListUsageRuns(cameras), nil} // A third node does not answer.
-		})
-	})
-	return peer
-}
-
 func TestExcessThatIsSpreadOverNodesCostsOtherCamerasNoVideo(t *testing.T) {
 	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
-		peer := f.openPeer()
 		for sequence := uint64(1); sequence <= 99; sequence++ {
 			f.recordRange(sequence, sequence, declaredSegmentSize, "a")
-			// Each of these cameras sends twice its rate, and the peer has the other half of its video.
-			first, second := f, peer
+			// Each of these cameras sends twice its rate, and another node has the other half of its video.
+			cameras := []string{"b", "d"}
 			if sequence > 50 {
-				first, second = peer, f
+				cameras = []string{"c", "e"}
 			}
-			first.appendRange(sequence, sequence, 2*declaredSegmentSize, "b", "d")
-			second.appendRange(sequence, sequence, 2*declaredSegmentSize, "c", "e")
+			f.appendRange(sequence, sequence, 2*declaredSegmentSize, cameras...)
 		}
 		require.Zero(t, f.GetEviction("a"))
 		require.NotZero(t, f.GetEviction("b"))
 	})
 }
 
-func TestCopiesOnAPeerAreNotCountedTwice(t *testing.T) {
-	runWithBudgets(t, Options{}, nil, func(_ *testing.T, f *fixture) {
-		peer := f.openPeer()
-		f.fillWithExcess(99, func(sequence uint64) {
-			f.appendRange(sequence, sequence, declaredSegmentSize, "b")
-			peer.appendRange(sequence, sequence, declaredSegmentSize, "b")
-			if sequence <= 50 {
-				f.appendRange(sequence, sequence, 7*declaredSegmentSize/4, "a")
-				peer.appendRange(sequence, sequence, 7*declaredSegmentSize/4, "a")
-			} else {
-				peer.appendRange(sequence, sequence, declaredSegmentSize/5, "a")
-			}
-		})
-		f.requireRuns("a", makeRun(1, 50))
-		f.requireRuns("b", makeRun(1, 99))
-	})
-}
-
-func TestUsageQueriesOfAllPeersShareOneScan(t *testing.T) {
+func TestWriteThatNeedsSpaceEvictsExcessWithoutControl(t *testing.T) {
 	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
-		cameras := []string{"a", "b"}
-		f.appendRange(1, 1, declaredSegmentSize, cameras...)
-		first := f.ListUsageRuns(cameras)
-		for index := range 99 {
-			camera := cameras[index%len(cameras)]
-			usage := f.ListUsageRuns([]string{camera})
-			require.Len(t, usage, 1)
-			require.Same(t, &first[camera][0], &usage[camera][0], "query %d has scanned the extents again", index)
-		}
-		f.appendRange(2, 2, declaredSegmentSize, "a")
-		time.Sleep(2 * maintenanceInterval)
-		require.Equal(t, getInterval(2, 2).End, f.ListUsageRuns(cameras)["a"][0].Interval.End)
+		f.SetSpaceShort(false)
+		f.recordWithExcess(1, 300, 4)
+		require.Zero(t, f.GetEviction("a"))
+		require.NotZero(t, f.GetEviction("c"))
+		f.requireStored("a", 205, 300)
 	})
 }
 
-// setRatePolicy applies one policy in which cameras a, b and c have the same bitrate, and only a was ever changed.
-func (f *fixture) setRatePolicy(changedAt clock.Time) {
-	start := getInterval(1, 1).Start.Add(-time.Hour)
-	f.SetPolicy(Policy{
-		Retention: 100 * time.Second, ExpiryTime: start,
-		BytesPerSecond:     map[string]float64{"a": declaredSegmentSize, "b": declaredSegmentSize, "c": declaredSegmentSize},
-		RateUnchangedSince: map[string]clock.Time{"a": max(start, changedAt), "b": start, "c": start},
-	})
-}
-
-func (f *fixture) listCamerasWithExcess() []string {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return slices.Sorted(maps.Keys(f.findExcess().ends))
-}
-
-func TestVideoOfARateThatWasRaisedAndLoweredUnseenIsNotExcess(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-			f.setRatePolicy(0)
-			f.recordRange(1, 60, 3*declaredSegmentSize, "a", "c") // The node is cut off. Only a has declared this rate.
-			if isRestarted {
-				f = f.reopenAfterCrash()
+func TestRestartKeepsTheTierOfEachVolume(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
+		f.recordWithExcess(1, 70, 2)
+		listTiers := func(store *fixture) map[uint64]budgetTier {
+			tiers := map[uint64]budgetTier{}
+			for _, v := range store.disks[0].listVolumes() {
+				tiers[v.id] = v.tier
 			}
-			f.setRatePolicy(getInterval(60, 60).End)
-			require.Equal(t, []string{"c"}, f.listCamerasWithExcess())
-		})
-	}
+			return tiers
+		}
+		require.NoError(t, f.Close())
+		expected := listTiers(f)
+		require.Subset(t, slices.Collect(maps.Values(expected)), []budgetTier{tierReserved, tierBurst, tierExcess})
+		require.Equal(t, expected, listTiers(f.reopenAfterCrash()))
+		require.NoError(t, f.memory.Remove(filepath.Join(testDirectory, catalogName)))
+		require.Equal(t, expected, listTiers(f.openOn(f.memory)))
+	})
 }
 
-func TestDelayedPolicyProvesNoRateAfterItsCommit(t *testing.T) {
-	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
-		f.setRatePolicy(0)
-		delayed := *f.policy
-		delayed.Record.Revision = time.Now().UnixMicro()
-		f.recordRange(1, 60, 3*declaredSegmentSize, "a")
-		f.SetPolicy(delayed)
-		require.Empty(t, f.listCamerasWithExcess())
-	})
+// The tiers are judged by sums over each window of a retention, which the account does not compute.
+func TestTiersBoundTheVideoOfEveryWindow(t *testing.T) {
+	const retention, allowance = 640, 20 // in segments of one second
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		account, peak := budgetAccount{periods: map[clock.Time]budgetUsage{}}, 0.5+3*random.Float64()
+		var offered, reserved, charged [3*retention + 1]float64 // prefix sums, in seconds of the bitrate
+		var rate, highestOffered float64
+		for sequence := 1; sequence < len(offered); sequence++ {
+			if random.IntN(40) == 0 {
+				rate = peak * random.Float64()
+			}
+			interval := getInterval(uint64(sequence), uint64(sequence))
+			tier := account.chargeSegment(segment.Header{Start: interval.Start, End: interval.End, FirstKeyframe: interval.Start},
+				time.Duration(rate*float64(time.Second)), retention*time.Second, interval.End)
+			offered[sequence], reserved[sequence], charged[sequence] = offered[sequence-1]+rate, reserved[sequence-1], charged[sequence-1]
+			if tier == tierReserved {
+				reserved[sequence] += rate
+			}
+			if tier != tierExcess {
+				charged[sequence] += rate
+			}
+			start := max(sequence-retention, 0)
+			highestOffered = max(highestOffered, offered[sequence]-offered[start])
+			require.False(t, tier == tierExcess && highestOffered <= retention, "seed %d: within the budget", seed)
+			require.False(t, tier != tierReserved && peak <= 1, "seed %d: within the bitrate", seed)
+			// The account omits the period that the window's start divides.
+			require.LessOrEqual(t, charged[sequence]-charged[start], retention+allowance+allowance*peak, "seed %d", seed)
+			if start == 0 {
+				require.LessOrEqual(t, reserved[sequence], float64(sequence+allowance), "seed %d", seed)
+			}
+		}
+	}
 }

@@ -1,0 +1,43 @@
+# Volumes of one deletion class
+
+**Problem.** A volume mixed all cameras and is deleted whole. To keep a camera above its bitrate from costing the others their video, a nearly full disk rewrote its volumes without the excess, and
+asked every other record node for its usage to prove what was excess (399 lines). Live writes go first, so on a busy disk the rewriting fell behind and whole volumes were evicted
+(`within-contract-fills-disks`). A retention for each camera, and parity, would both have needed more rewriting.
+
+**Decision.** The record node classifies a segment when it commits it: by its camera's own retention, by a budget tier and, for repair, by age. Each class has its own volumes, which are
+fsynced in parallel. Eviction is then an order of whole volumes, and reads nothing: `TestCameraAboveItsBitrateCostsOtherCamerasNoVideoOnABusyDisk` asserts zero bytes read.
+
+## Who decides that a segment is over budget
+
+Two earlier regressions are the test of any design. Camera A sends 1.75 times its rate for half of the retention and its quiet half is on other nodes: it is within its budget. Camera B sends
+twice its rate, and half of its video is on other nodes: it is not. One node sees nearly the same of both. The options were compared by reasoning, and only the last was built.
+
+| option | A | B | other cost |
+| --- | --- | --- | --- |
+| The capture node marks the header, by a token bucket | loses video to B | marked | The bucket is lost at each move. With 1.4 moves a day and a bucket of half a day, B is never marked. |
+| The capture node, with a sliding window that travels with the writes | safe | marked | A successor reads the log's tail only if it may overlap, so the state often does not arrive. A new header version. |
+| Control sums the record nodes' usage | safe | marked late | The exchange of usage under another name, and no marking without control |
+| The record node, against the whole budget | safe | never marked | Steady cameras lose video to B |
+| The record node, against the time that it has stored | loses video to B | marked | |
+| **The record node, with both tests as two tiers** | safe from any camera that exceeds its budget on one node | marked | No message, no stored account and no header change |
+
+What remains: if A and B meet on a full node, both lose video from the middle tier. That is only video that was above its own camera's bitrate by more than the allowance, 10.5 hours at 14 days.
+An over-rate camera also loses recent periods instead of its oldest video. At twice its rate for 300 s with a retention of 100 s, it kept 67 of the last 100 segments; 32 of the newest 42 were gone.
+
+The account counts bytes as seconds of the bitrate declared at their arrival. That replaced the dating of each rate change. It starts empty at a restart, which forgives at most one allowance of reserved video.
+
+## Where the tier is stored
+
+Bits of the volume ID would need no format, but a rollback before the cluster version rises would continue the counter from a marked ID. The tier is a trailing field of the index header and a new kind of
+catalog frame. The previous release ignores the first, and skips the second and reads the index instead. A volume that was open at a power loss and has no checkpoint counts as reserved.
+
+## Changing a retention
+
+A volume does not store its retention. It is derived from the cameras of its extents, so a lengthening protects stored video at once. One lengthened camera would then keep the space of 150 others,
+so a volume of which half has expired is compacted. That is the only rewriting besides holds, and happens once after a change.
+
+**Wrong guesses.**
+
+- The expiry time covered the volumes below the oldest open one's counter. With two classes, a volume that may stay open for 10 minutes blocked a retention of 20 s. Each volume now notes
+  that it was closed when a policy arrived; the counter remains for restarts.
+- Compaction first compared a volume's start with its camera's expiry time. After a lengthening that time stands still, so the oldest volumes never qualified. It now uses the remaining lifetime.
