@@ -129,3 +129,20 @@ func TestFailedDiskOfTheOnlyMachineOfADomainStopsNoCamera(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesetsHaveSpaceOnRunningNodesAsSoonAsARackIsDown(t *testing.T) {
+	runHarness(t, 2, 6, 60, func(t *testing.T, h *harness) {
+		h.registerRecordNodes(6, func(index int, node *cluster.Node) {
+			node.Domain, node.Capacity.IsFull = fmt.Sprint("rack-", index/2), index == 2
+		})
+		h.advanceTime(time.Minute)
+		delete(h.running, "record-0")
+		delete(h.running, "record-1")
+		h.advanceTime(memberDownTimeout / 4)
+		for _, camera := range h.store.cameras {
+			epoch, _ := camera.GetLatestEpoch()
+			withSpace := epoch.ListOtherMembers([]string{"record-0", "record-1", "record-2"})
+			require.True(t, epoch.HasWriteQuorum(withSpace), "%+v", epoch)
+		}
+	})
+}

@@ -102,7 +102,8 @@ func (p *nodesetPolicy) needsSpanningEpoch(epoch *cluster.Epoch) bool {
 }
 
 // nodesetRating counts the usable machines of a nodeset, those among its first two members, and their failure
-// domains up to placement.SpreadDomainCount. spaceCount counts the domains that have space, up to placement.CopyCount.
+// domains up to placement.SpreadDomainCount. spaceCount counts the domains with space on a running node,
+// up to placement.CopyCount.
 type nodesetRating struct{ memberCount, pairCount, domainCount, spaceCount int }
 
 func rateNodeset(nodeset []string, usable map[string]*cluster.Node) (rating nodesetRating) {
@@ -117,7 +118,7 @@ func rateNodeset(nodeset []string, usable map[string]*cluster.Node) (rating node
 		if index < placement.CopyCount {
 			rating.pairCount++
 		}
-		if !node.Capacity.IsFull && node.GetFailureDomain() != domainWithSpace {
+		if node.DownSince == 0 && !node.Capacity.IsFull && node.GetFailureDomain() != domainWithSpace {
 			domainWithSpace, rating.spaceCount = node.GetFailureDomain(), min(rating.spaceCount+1, placement.CopyCount)
 		}
 		if !slices.Contains(domains, node.GetFailureDomain()) {

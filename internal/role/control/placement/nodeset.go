@@ -61,7 +61,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 					remaining[index].domainMemberCount++
 				}
 			}
-			if !best.Node.Capacity.IsFull && !slices.Contains(domainsWithSpace, best.domain) {
+			if best.Node.DownSince == 0 && !best.Node.Capacity.IsFull && !slices.Contains(domainsWithSpace, best.domain) {
 				domainsWithSpace = append(domainsWithSpace, best.domain)
 			}
 			hasDownMember = hasDownMember || best.Node.DownSince != 0
