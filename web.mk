@@ -1,5 +1,5 @@
 # Targets of the console in web/. The tools target installs Node.js and Chromium.
-.PHONY: web-bundle web-check-bundle web-lint web-test
+.PHONY: web-bundle web-check-bundle web-lint web-test web-types
 
 WEB_MODULES := web/node_modules/.package-lock.json
 
@@ -14,7 +14,11 @@ web-check-bundle: $(WEB_MODULES)
 	cd web && npm run build -- --logLevel warn --emptyOutDir --outDir node_modules/.cache/dist
 	@diff -rq web/dist web/node_modules/.cache/dist || { echo 'web/dist is out of date: run "make web-bundle" and commit it' >&2; exit 1; }
 
-web-lint: $(WEB_MODULES)
+# Generates web/src/api/schema.d.ts, which only the type checker reads.
+web-types: $(WEB_MODULES)
+	cd web && npm run types
+
+web-lint: web-types
 	cd web && npm run lint
 
 web-test: $(WEB_MODULES) build

@@ -4,7 +4,7 @@ import { defineConfig } from 'eslint/config';
 import typescript from 'typescript-eslint';
 
 export default defineConfig(
-  { ignores: ['dist', 'eslint.config.js'] },
+  { ignores: ['dist', 'src/api/schema.d.ts', 'eslint.config.js'] },
   javascript.configs.recommended,
   typescript.configs.strictTypeChecked,
   {

@@ -12,5 +12,7 @@ export async function expectFailure(name: string, assertPromise: () => void | Pr
     console.log(`expected failure of known bug "${name}": ${error.message}`);
     return;
   }
-  throw new Error(`the assertion of known bug "${name}" passed: remove expectFailure and its row in docs/known-issues.md`);
+  throw new Error(
+    `the assertion of known bug "${name}" passed: remove expectFailure and its row in docs/known-issues.md`,
+  );
 }

@@ -13,13 +13,22 @@ function createAlert(id: string, time: number, fields: Partial<Alert> = {}): Ale
     stale: false,
     priority: 'normal',
     state: 'open',
+    reopen_count: 0,
     box: [0, 0, 1, 1],
     ...fields,
   };
 }
 
 function createUpdate(state: AlertUpdate['state'], time: number, reopen_count = 0): AlertUpdate {
-  return { id: String(time), reopen_count, alert_id: 'a', state, user: 'mei', time: encodeTime(time) };
+  return {
+    id: String(time),
+    reopen_count,
+    alert_id: 'a',
+    camera: 'north-1',
+    state,
+    user: 'mei',
+    time: encodeTime(time),
+  };
 }
 
 const listIds = (alerts: AlertSet) => alerts.sortAndTrim().map((alert) => alert.id);

@@ -3,7 +3,15 @@ import type { ClusterNode } from '../api/types';
 import { describeLoad, getNodeHealth, listNodeActions, sortNodes } from './node-summary';
 
 function createNode(name: string, fields: Partial<ClusterNode> = {}): ClusterNode {
-  return { name, role: 'record', machine: name, state: 'active', alive: true, camera_count: 1, ...fields };
+  return {
+    name,
+    role: 'record',
+    machine: name,
+    state: 'active',
+    alive: true,
+    camera_count: 1,
+    ...fields,
+  } as ClusterNode;
 }
 
 test('lists the nodes that need attention first', () => {
@@ -13,8 +21,8 @@ test('lists the nodes that need attention first', () => {
     createNode('b-2'),
     createNode('c', { state: 'draining' }),
     createNode('d', { state: 'draining', camera_count: 0 }),
-    createNode('e', { record: { used_bytes: 0, capacity_bytes: 0, sync_latency_ms: 2000, slow: true } }),
-    createNode('f', { detect: { worker_count: 1, fps: 0, capacity_fps: 0, slow: true } }),
+    createNode('e', { record: { sync_latency_ms: 2000, slow: true } as ClusterNode['record'] }),
+    createNode('f', { detect: { slow: true } as ClusterNode['detect'] }),
     createNode('g', { alive: false }),
   ]);
   expect(nodes.map((node) => `${node.name} ${getNodeHealth(node).title}`)).toEqual([

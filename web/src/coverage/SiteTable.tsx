@@ -4,8 +4,7 @@ import { Meter, StatusLabel, type Severity } from '../ui/indicators';
 import { Table, type Column } from '../ui/Table';
 
 const countNotRecording = (site: SiteCoverage) => site.total - site.recording;
-const countWatched = (site: SiteCoverage) => site.watched ?? site.analyzed;
-const countUnwatched = (site: SiteCoverage) => site.total - countWatched(site);
+const countUnwatched = (site: SiteCoverage) => site.total - site.watched;
 
 function getSeverity(site: SiteCoverage): Severity {
   if (countNotRecording(site) > 0) return 'danger';
@@ -30,7 +29,7 @@ const COLUMNS: Column<SiteCoverage>[] = [
     render: (site) => <StatusLabel severity={getSeverity(site)} title={formatSite(site.site)} />,
   },
   { title: 'Recording', width: '1fr', render: (site) => renderRatio(site.recording, site.total, 'danger') },
-  { title: 'Watched', width: '1fr', render: (site) => renderRatio(countWatched(site), site.total, 'warning') },
+  { title: 'Watched', width: '1fr', render: (site) => renderRatio(site.watched, site.total, 'warning') },
 ];
 
 /** Lists the sites with the most missing cameras first. */

@@ -52,7 +52,7 @@ export function HoldsScreen() {
   const { data, error } = useQuery(queryHolds(), 10 * SECOND);
   const matches = createMatcher(search);
   const holds = data
-    ?.filter((hold) => matches(getCameraTitle(hold.camera), hold.camera, hold.reason, hold.created_by))
+    ?.filter((hold) => matches(getCameraTitle(hold.camera), hold.camera, hold.reason ?? '', hold.created_by))
     .sort((first, second) => Date.parse(second.created_at) - Date.parse(first.created_at));
   return (
     <main class="screen">
