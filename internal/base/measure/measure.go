@@ -1,4 +1,4 @@
-// Package measure reads CPU time and evicts the page cache, for benchmarks.
+// Package measure reads CPU time, and evicts the page cache for benchmarks.
 package measure
 
 import (

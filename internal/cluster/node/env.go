@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/parallelism"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -37,6 +38,7 @@ type Env struct {
 	Client      *rpc.Client
 	Partition   *rpc.Partition // nil without fault injection
 	Work        Work
+	Governor    *parallelism.Governor
 
 	ready    atomic.Bool
 	lockFile *os.File
@@ -60,7 +62,7 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 	}
 	env := &Env{
 		Incarnation: rand.Text(), Logger: logger.With("node", config.Name), Clock: clock.New(),
-		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}),
+		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}), Governor: parallelism.NewGovernor(),
 	}
 	env.aborted, env.abort = context.WithCancelCause(context.Background())
 	env.Metrics = newRegistry(env)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/tick"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
@@ -36,9 +37,13 @@ func Run(ctx context.Context, config Config, runRole func(context.Context, *Env)
 		return err
 	}
 	defer env.Close()
-	memoryContext, stopManagingMemory := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopManagingMemory()
-	go manageMemory(memoryContext)
+	processContext, stopProcessTasks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopProcessTasks()
+	go manageMemory(processContext)
+	// The clients of control nodes and gateways send bursts of requests, which must not start on one thread.
+	if config.Role != cluster.RoleControl && config.Role != cluster.RoleGateway {
+		go env.Governor.Run(processContext)
+	}
 
 	listener, err := net.Listen("tcp", config.MetricsListen)
 	if err != nil {

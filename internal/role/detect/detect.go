@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"runtime"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -52,7 +51,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	// With every processor busy in a batch, Go polls the network only every 10 ms.
-	runtime.GOMAXPROCS(config.Workers + 2)
+	env.Governor.RaiseLimit(config.Workers + 2)
 	if err := lowerPriority(config.DetectNice); err != nil {
 		env.Logger.Warn("detection keeps its normal CPU priority", "detect_nice", config.DetectNice, "error", err)
 	}

@@ -1,0 +1,94 @@
+// Package parallelism keeps a lightly loaded process on one thread, and gives a burst every core.
+//
+// With an idle processor, Go wakes another thread whenever a goroutine becomes runnable. A pipeline of short steps then
+// moves between cores and spends more on wakeups than on its work. Goroutines have no affinity, so the only control is
+// GOMAXPROCS (journal/single-thread.md).
+package parallelism
+
+import (
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/measure"
+	"github.com/faircam/faircam/internal/base/tick"
+)
+
+const (
+	// checkPeriod plus maxRoundDuration bounds how long a burst runs on one thread.
+	checkPeriod = 2 * tick.Interval
+	// maxRoundDuration is the time within which one thread must finish all work that is runnable at a tick.
+	maxRoundDuration = 20 * time.Millisecond
+	// A process returns to one thread after a whole usageWindow with less than maxSerialCores of CPU time.
+	usageWindow    = time.Second
+	maxSerialCores = 0.5
+)
+
+// Governor sets GOMAXPROCS to 1 or to its limit. A process has at most one.
+type Governor struct {
+	mutex       sync.Mutex
+	limit       int
+	isSerial    bool
+	windowStart time.Time
+	windowCPU   time.Duration // the process's CPU time at windowStart
+}
+
+// NewGovernor returns a governor whose limit is the current GOMAXPROCS.
+func NewGovernor() *Governor { return &Governor{limit: runtime.GOMAXPROCS(0)} }
+
+// RaiseLimit lets a burst use at least count processors.
+func (g *Governor) RaiseLimit(count int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limit = max(g.limit, count)
+	g.setSerial(g.isSerial)
+}
+
+// Run follows the load until ctx ends, and then restores the limit.
+func (g *Governor) Run(ctx context.Context) {
+	g.useAllProcessors()
+	defer g.useAllProcessors()
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for tick.Sleep(ctx, checkPeriod) {
+		if isSerial := g.evaluateUsage(); !isSerial {
+			continue
+		}
+		// A timer's goroutine runs ahead of the run queue. Elapsed time also reveals a thread that the kernel starves.
+		overload := time.AfterFunc(maxRoundDuration, g.useAllProcessors)
+		for isBusy := true; isBusy; isBusy = runnable[0].Value.Uint64() > 0 && runtime.GOMAXPROCS(0) == 1 {
+			runtime.Gosched()
+			metrics.Read(runnable)
+		}
+		overload.Stop()
+	}
+}
+
+func (g *Governor) useAllProcessors() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.setSerial(false)
+	g.windowStart, g.windowCPU = time.Now(), measure.GetOwnCPUTime()
+}
+
+// evaluateUsage chooses the mode at the end of each window, and returns the current one.
+func (g *Governor) evaluateUsage() (isSerial bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if elapsed := time.Since(g.windowStart); elapsed >= usageWindow {
+		cpuTime := measure.GetOwnCPUTime()
+		g.setSerial(float64(cpuTime-g.windowCPU) < maxSerialCores*float64(elapsed))
+		g.windowStart, g.windowCPU = time.Now(), cpuTime
+	}
+	return g.isSerial && g.limit > 1
+}
+
+func (g *Governor) setSerial(isSerial bool) {
+	g.isSerial = isSerial
+	if isSerial {
+		runtime.GOMAXPROCS(1)
+	} else {
+		runtime.GOMAXPROCS(g.limit)
+	}
+}
