@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -20,6 +21,7 @@ import (
 
 type nodeCommand struct {
 	Config  kong.ConfigFlag   `placeholder:"FILE" help:"YAML file whose keys are these flags' names. Flags and environment variables override it."`
+	With    []string          `type:"existingfile" placeholder:"FILE" help:"--config files of a record and a detect node to run in this capture node's process. That saves CPU, and the nodes stop and fail together."`
 	Common  node.Config       `embed:""`
 	Control control.Config    `embed:"" group:"Control"`
 	Join    enrollment.Config `embed:"" group:"Control"`
@@ -36,6 +38,18 @@ func bindConfig[Config any](run func(context.Context, *node.Env, Config) error, 
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	var hosted []node.Spec
+	for _, path := range c.With {
+		parsed := &commandLine{}
+		if _, err := kong.Must(parsed, buildParserOptions(ctx)...).Parse([]string{"node", "--config", path}); err != nil {
+			return fmt.Errorf("--with %s: %w", path, err)
+		}
+		hosted = append(hosted, parsed.Node.buildSpec())
+	}
+	return node.Run(ctx, c.buildSpec(), hosted...)
+}
+
+func (c *nodeCommand) buildSpec() node.Spec {
 	c.Common.Work = workload.NewRunner(c.Common.CostScale, c.Common.WorkCalibration)
 	c.Detect.Synthetic = synthetic.NewDetector(c.Common.Work)
 	roles := map[cluster.Role]roleFunction{
@@ -45,7 +59,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		cluster.RoleDetect:  bindConfig(detect.Run, c.Detect),
 		cluster.RoleGateway: bindConfig(gateway.Run, c.Gateway),
 	}
-	return node.Run(ctx, c.Common, roles[c.Common.Role])
+	return node.Spec{Config: c.Common, RunRole: roles[c.Common.Role]}
 }
 
 func (c *nodeCommand) runControl(ctx context.Context, env *node.Env) error {

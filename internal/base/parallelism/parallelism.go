@@ -38,11 +38,18 @@ type Governor struct {
 // NewGovernor returns a governor whose limit is the current GOMAXPROCS.
 func NewGovernor() *Governor { return &Governor{limit: runtime.GOMAXPROCS(0)} }
 
-// RaiseLimit lets a burst use at least count processors.
-func (g *Governor) RaiseLimit(count int) {
+// GetLimit returns the number of processors that a burst may use.
+func (g *Governor) GetLimit() int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.limit = max(g.limit, count)
+	return g.limit
+}
+
+// AddProcessors raises the limit by count.
+func (g *Governor) AddProcessors(count int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.limit += count
 	g.setSerial(g.isSerial)
 }
 

@@ -14,7 +14,7 @@ func TestIdleProcessUsesOneProcessorAndABurstUsesAll(t *testing.T) {
 	const limit = 3
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	governor := NewGovernor()
-	governor.RaiseLimit(limit)
+	governor.AddProcessors(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

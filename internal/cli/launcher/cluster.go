@@ -122,7 +122,11 @@ func (c *Cluster) Stop() {
 	} {
 		var group sync.WaitGroup
 		for _, member := range c.ListNodes(roles...) {
-			group.Go(member.stop)
+			if member.isHost {
+				group.Go(member.stopHost)
+			} else {
+				group.Go(member.stop)
+			}
 		}
 		group.Wait()
 	}
@@ -173,10 +177,14 @@ func (c *Cluster) createClients(authority *pki.Authority) error {
 func (c *Cluster) startNodes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	var stops sync.WaitGroup
+	for _, member := range c.Nodes {
+		stops.Go(member.stop) // a process from an earlier run of this cluster
+	}
+	stops.Wait()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range c.Nodes {
 		group.Go(func() error {
-			member.stop() // a process from an earlier run of this cluster
 			if err := member.Start(); err != nil {
 				return err
 			}

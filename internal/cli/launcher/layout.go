@@ -51,6 +51,9 @@ func (c *Cluster) planNodes(stored *state) error {
 		}
 		node.Command = slices.Concat(c.options.Nodes[index].CommandPrefix, c.buildCommand(node), c.options.Nodes[index].Args)
 	}
+	if err := c.planSharedProcesses(); err != nil {
+		return err
+	}
 	return os.WriteFile(c.CAFile, []byte(stored.Authority.Root.Certificate), 0o600)
 }
 
@@ -66,7 +69,7 @@ func (c *Cluster) addNode(spec NodeSpec) error {
 		Name: spec.Name, Role: spec.Role, Machine: cmp.Or(spec.Machine, spec.Name), environment: spec.Environment,
 		FailureDomain: spec.FailureDomain, DataDir: filepath.Join(c.options.DataDir, spec.Name),
 		LogPath: filepath.Join(c.options.DataDir, "logs", spec.Name+".log"),
-		Address: allocate("rpc"), MetricsURL: "http://" + allocate("metrics"),
+		Address: allocate("rpc"), MetricsURL: "http://" + allocate("metrics"), process: &processSlot{},
 	}
 	c.Nodes = append(c.Nodes, node)
 	switch {

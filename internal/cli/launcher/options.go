@@ -1,15 +1,17 @@
-// Package launcher runs a whole cluster on one machine, one process per node.
+// Package launcher runs a whole cluster on one machine, in one process for each node or converged machine.
 package launcher
 
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 // NodeSpec declares one node.
@@ -24,6 +26,9 @@ type NodeSpec struct {
 	// CommandPrefix enters.
 	Host          string
 	CommandPrefix []string
+	// HostName is the capture node in whose process this node runs, with its Environment and CommandPrefix, or "".
+	// Each of Args must then be --FLAG or --FLAG=VALUE.
+	HostName string
 }
 
 // Options configures Start.
@@ -52,8 +57,9 @@ type NodeCounts struct {
 	Detect  int `default:"2" help:"Number of detect nodes."`
 	Gateway int `default:"1" help:"Number of gateways."`
 	// Machines replaces Capture, Record and Detect unless it is zero.
-	Machines MachineCount `placeholder:"N" help:"Run N converged machines, each with a capture, a record and a detect node, instead of a machine for each of those nodes."`
-	Racks    int          `help:"Spread each role's nodes over this many failure domains, named rack-0, rack-1 and so on."`
+	Machines          MachineCount `placeholder:"N" help:"Run N converged machines, each with a capture, a record and a detect node, instead of a machine for each of those nodes."`
+	SeparateProcesses bool         `help:"Give each node of a converged machine its own process, so that they stop and fail separately. That costs more CPU."`
+	Racks             int          `help:"Spread each role's nodes over this many failure domains, named rack-0, rack-1 and so on."`
 }
 
 // MachineCount is the value of --machines.
@@ -126,5 +132,20 @@ func (c NodeCounts) BuildSpecs() []NodeSpec {
 			specs = append(specs, spec)
 		}
 	}
+	if !c.SeparateProcesses {
+		ShareProcesses(specs)
+	}
 	return specs
+}
+
+// ShareProcesses moves the record and detect nodes of each machine that has a capture node into its process.
+func ShareProcesses(specs []NodeSpec) {
+	for _, host := range specs {
+		for index, spec := range specs {
+			if host.Role == cluster.RoleCapture && host.Machine != "" && spec.Machine == host.Machine &&
+				slices.Contains(node.HostedRoles, spec.Role) {
+				specs[index].HostName = host.Name
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,7 +25,7 @@ const (
 	logTailSize  = 2000
 )
 
-// Node is one process of a Cluster.
+// Node is one node of a Cluster. Nodes that share a process have the same Command and LogPath.
 type Node struct {
 	Name          string       `json:"name"`
 	Role          cluster.Role `json:"role"`
@@ -39,7 +40,15 @@ type Node struct {
 
 	roleAddress string // a control node's peer address or a gateway's API address
 	environment []string
-	process     atomic.Pointer[process]
+	process     *processSlot
+	host        *Node // nil unless the node runs in another's process
+	isHost      bool
+}
+
+// processSlot has the last started process of a node, or of the nodes that share one.
+type processSlot struct {
+	atomic.Pointer[process]
+	startMutex sync.Mutex
 }
 
 type process struct {
@@ -47,9 +56,14 @@ type process struct {
 	exited chan struct{}
 }
 
-// Start runs the node's command. It fails while the previous process is still running.
+// Start runs the node's command. It fails while the previous process is still running, unless another node shares that
+// process and so may have started it.
 func (n *Node) Start() error {
-	if n.IsRunning() {
+	n.process.startMutex.Lock()
+	defer n.process.startMutex.Unlock()
+	if n.IsRunning() && (n.isHost || n.host != nil) {
+		return nil
+	} else if n.IsRunning() {
 		return fmt.Errorf("node %s is still running as process %d", n.Name, n.PID())
 	}
 	logFile, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
@@ -124,6 +138,18 @@ func (n *Node) WaitUntilReady(ctx context.Context) error {
 func (n *Node) describeLog() string {
 	content, _ := os.ReadFile(n.LogPath)
 	return fmt.Sprintf("%s ends with:\n%s", n.LogPath, content[max(len(content)-logTailSize, 0):])
+}
+
+// stopHost stops a node that hosts others, and leaves those running.
+func (n *Node) stopHost() {
+	for deadline := time.Now().Add(stopTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		pid := node.FindLockHolder(n.DataDir)
+		if pid == 0 {
+			return
+		}
+		_ = syscall.Kill(pid, node.InterruptHostSignal)
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
 }
 
 // stop interrupts the node, also when the user has restarted it by running its command.

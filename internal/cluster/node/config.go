@@ -28,6 +28,8 @@ type Config struct {
 	Cores         float64       `help:"CPU cores that admission counts for this node. Default: all that the process may use."`
 	NetworkMbps   float64       `default:"10000" help:"Network bandwidth that admission counts, in Mbit/s each way."`
 	LogLevel      string        `default:"info" enum:"debug,info,warn,error" help:"Lowest logged level: ${enum}."`
+	// IsHosted means that the node runs in the process of a capture node.
+	IsHosted bool `kong:"-" json:"-"`
 
 	Scheduler            fairqueue.Policy `group:"Testing" default:"drr" enum:"drr,fifo" help:"Scheduling policy. fifo is the experimental control and has no isolation."`
 	Work                 Work             `kong:"-" json:"-"` // performs CostScale times the reference costs; nil for none

@@ -49,6 +49,10 @@ type Env struct {
 
 // Open locks the data directory and starts the RPC server.
 func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*Env, error) {
+	return newProcess().openEnv(config, credentials, logger)
+}
+
+func (p *process) openEnv(config Config, credentials *pki.Credentials, logger *slog.Logger) (*Env, error) {
 	if err := config.checkCapacityFlags(); err != nil {
 		return nil, err
 	}
@@ -62,10 +66,10 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 	}
 	env := &Env{
 		Incarnation: rand.Text(), Logger: logger.With("node", config.Name), Clock: clock.New(),
-		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}), Governor: parallelism.NewGovernor(),
+		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}), Governor: p.governor,
 	}
 	env.aborted, env.abort = context.WithCancelCause(context.Background())
-	env.Metrics = newRegistry(env)
+	env.Metrics = newRegistry(env, config.IsHosted)
 	if config.Role != cluster.RoleDetect {
 		if env.Cipher, err = segment.NewCipher(credentials.DataKey); err != nil {
 			return nil, fmt.Errorf("--credentials are not those of a %s node: %w", config.Role, err)
@@ -85,7 +89,8 @@ func Open(config Config, credentials *pki.Credentials, logger *slog.Logger) (*En
 	}
 	env.Server = rpc.NewServer(listener, tlsConfig, env.Partition)
 	env.Client = rpc.NewClient(tlsConfig, env.Partition)
-	env.Client.Revocations = &env.Server.Revocations
+	env.Client.Revocations, env.Client.LocalServers = &env.Server.Revocations, &p.servers
+	p.servers.Add(env.Config.Advertise, env.Server)
 	registerClockFault(env)
 	RegisterFault(env, PartitionFault, func(rules rpc.PartitionRules) error {
 		env.Partition.SetRules(rules)

@@ -11,15 +11,16 @@ import (
 	"github.com/faircam/faircam/internal/base/version"
 )
 
-func newRegistry(env *Env) *prometheus.Registry {
+func newRegistry(env *Env, isHosted bool) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
+	if !isHosted { // A sum over all nodes counts each process once.
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	}
 	registry.MustRegister(
-		collectors.NewGoCollector(),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "faircam_build_info", Help: "1, with the version of this node as a label.",
 			ConstLabels: prometheus.Labels{"version": version.Get()},
 		}, func() float64 { return 1 }),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "faircam_calibrated_work_seconds_total",
 			Help: "Nominal CPU time of the calibrated work that stands in for encoding and detection.",

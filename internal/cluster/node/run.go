@@ -9,45 +9,37 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/tick"
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
-// ErrInterrupted is the cause of a role's context after SIGINT: the role saves its data and exits
-// without waiting for another node to take over, as it does after SIGTERM.
-var ErrInterrupted = fmt.Errorf("interrupted: %w", context.Canceled)
+// runningNode is a node with an open environment and a monitoring server.
+type runningNode struct {
+	env     *Env
+	runRole func(context.Context, *Env) error
+	close   func() // idempotent
+}
 
-// Run opens the environment, serves monitoring and runs a role. The role stops when ctx ends, and
-// RPC keeps working until it returns, so that it can hand over its work.
-func Run(ctx context.Context, config Config, runRole func(context.Context, *Env) error) error {
+func (p *process) openNode(spec Spec) (*runningNode, error) {
+	config := spec.Config
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(config.LogLevel)); err != nil {
-		return fmt.Errorf("--log-level: %w", err)
+		return nil, fmt.Errorf("--log-level: %w", err)
 	}
 	credentials, err := pki.LoadCredentials(config.Credentials)
 	if err != nil {
-		return fmt.Errorf("--credentials: %w", err)
+		return nil, fmt.Errorf("--credentials: %w", err)
 	}
-	tick.RandomizePhase()
-	env, err := Open(config, credentials, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+	env, err := p.openEnv(config, credentials, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer env.Close()
-	processContext, stopProcessTasks := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopProcessTasks()
-	go manageMemory(processContext)
-	// The clients of control nodes and gateways send bursts of requests, which must not start on one thread.
-	if config.Role != cluster.RoleControl && config.Role != cluster.RoleGateway {
-		go env.Governor.Run(processContext)
-	}
-
 	listener, err := net.Listen("tcp", config.MetricsListen)
 	if err != nil {
-		return fmt.Errorf("--metrics-listen %s: %w", config.MetricsListen, err)
+		env.Close()
+		return nil, fmt.Errorf("--metrics-listen %s: %w", config.MetricsListen, err)
 	}
 	mux := http.NewServeMux()
 	env.RegisterMonitoringRoutes(mux)
@@ -58,19 +50,24 @@ func Run(ctx context.Context, config Config, runRole func(context.Context, *Env)
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
 	go func() { _ = server.Serve(listener) }()
-	defer server.Close()
-
 	env.Logger.Info("node started", "role", config.Role, "machine", env.Config.Machine,
 		"address", env.Config.Advertise, "metrics_address", listener.Addr().String())
+	return &runningNode{env, spec.RunRole, sync.OnceFunc(func() {
+		_ = server.Close()
+		env.Close()
+	})}, nil
+}
+
+func (n *runningNode) run(ctx context.Context) error {
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
-	context.AfterFunc(env.aborted, func() { interrupt(ErrInterrupted) })
-	err = runRole(ctx, env)
-	if cause := context.Cause(env.aborted); cause != nil {
+	context.AfterFunc(n.env.aborted, func() { interrupt(ErrInterrupted) })
+	err := n.runRole(ctx, n.env)
+	if cause := context.Cause(n.env.aborted); cause != nil {
 		return cause
 	} else if err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}
-	env.Logger.Info("node stopped")
+	n.env.Logger.Info("node stopped")
 	return nil
 }

@@ -67,7 +67,7 @@ func BenchmarkSegmentTransport(b *testing.B) {
 		measureTransport(b, func() {
 			sealed.Body.Bytes = sealed.Body.Bytes[:benchmarkSegmentSize]
 			cipher.Encrypt(&sealed)
-		}, func() error { return readAnswer(conn, conn.WriteFrameWithCiphertext(0, nil, sealed.Body.Bytes)) })
+		}, func() error { return readAnswer(conn, conn.WriteFrameWithCiphertext(0, nil, sealed.Body)) })
 	})
 }
 

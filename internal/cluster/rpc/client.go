@@ -30,6 +30,8 @@ type Client struct {
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Revocations is shared with clones. It may be replaced before the first call.
 	Revocations *Revocations
+	// LocalServers is nil or shared with clones. It may be replaced before the first call.
+	LocalServers *LocalServers
 
 	tlsConfig *tls.Config
 	partition *Partition
@@ -50,7 +52,7 @@ func NewClient(tlsConfig *tls.Config, partition *Partition) *Client {
 // calls. The caller closes it.
 func (c *Client) Clone() *Client {
 	clone := NewClient(c.tlsConfig, c.partition)
-	clone.DialContext, clone.Revocations = c.DialContext, c.Revocations
+	clone.DialContext, clone.Revocations, clone.LocalServers = c.DialContext, c.Revocations, c.LocalServers
 	return clone
 }
 

@@ -37,52 +37,74 @@ func (p Protocol) Handle(server *Server, callers Callers, handler func(ctx conte
 
 // Dial opens a dedicated connection. ctx bounds only the dial and the handshake.
 func (p Protocol) Dial(ctx context.Context, client *Client, address string) (*FrameConn, error) {
+	if server := client.LocalServers.find(address); server != nil {
+		return client.dialLocal(server, string(p))
+	}
 	conn, err := client.dial(ctx, address, string(p))
 	if err != nil {
 		return nil, err
 	}
-	return &FrameConn{conn: conn}, nil
+	return newNetworkFrameConn(conn), nil
 }
 
 // FrameConn exchanges frames. One goroutine may read while any number write. After any error,
 // including a timeout, the connection must be closed.
-type FrameConn struct {
-	conn       *peerConn
-	writeMutex sync.Mutex
-	header     [frameHeaderSize]byte // of the frame being read
-}
+type FrameConn struct{ frameTransport }
 
-// Peer returns the identity of the other end.
-func (c *FrameConn) Peer() Peer { return c.conn.peer }
+// frameTransport is a connection over the network or within the process.
+type frameTransport interface {
+	// Peer returns the identity of the other end.
+	Peer() Peer
+	// Close unblocks pending reads and writes. It never blocks.
+	Close() error
+	// SetReadDeadline and SetWriteDeadline bound the calls that start afterwards.
+	SetReadDeadline(deadline time.Time) error
+	SetWriteDeadline(deadline time.Time) error
+	// ReadFrame returns the next frame. The caller releases payload.
+	ReadFrame() (kind byte, payload *bufferpool.Buffer, err error)
+	// ReadCiphertext returns the size bytes that WriteFrameWithCiphertext sent after the frame just read.
+	// TLS has not authenticated them, so the caller must. It also releases them.
+	ReadCiphertext(size int) (*bufferpool.Buffer, error)
+	// WriteFrames sends one frame for each payload in a single write, so that the peer wakes once for all
+	// of them. It copies the payloads.
+	WriteFrames(kind byte, payloads []Payload) error
 
-// Close unblocks pending reads and writes. It never blocks.
-func (c *FrameConn) Close() error { return c.conn.Close() }
-
-// SetReadDeadline is net.Conn's method.
-func (c *FrameConn) SetReadDeadline(deadline time.Time) error {
-	return c.conn.SetReadDeadline(deadline)
-}
-
-// SetWriteDeadline is net.Conn's method.
-func (c *FrameConn) SetWriteDeadline(deadline time.Time) error {
-	return c.conn.SetWriteDeadline(deadline)
+	writeFrame(kind byte, parts Payload, ciphertext *bufferpool.Buffer) error
 }
 
 // WriteFrame sends one frame whose payload is the concatenation of parts. It does not retain them.
 func (c *FrameConn) WriteFrame(kind byte, parts ...[]byte) error {
+	if err := checkFrameSize(Payload(parts).getSize()); err != nil {
+		return err
+	}
 	return c.writeFrame(kind, parts, nil)
 }
 
 // WriteFrameWithCiphertext sends a frame and then ciphertext, which bypasses TLS.
 // The caller must have encrypted it with an AEAD that binds it to payload, and payload must give
-// its size.
-func (c *FrameConn) WriteFrameWithCiphertext(kind byte, payload, ciphertext []byte) error {
-	return c.writeFrame(kind, [][]byte{payload}, ciphertext)
+// its size. A peer in this process gets a reference to ciphertext, so the caller must not change it afterwards.
+func (c *FrameConn) WriteFrameWithCiphertext(kind byte, payload []byte, ciphertext *bufferpool.Buffer) error {
+	if err := checkFrameSize(max(len(payload), len(ciphertext.Bytes))); err != nil {
+		return err
+	}
+	return c.writeFrame(kind, Payload{payload}, ciphertext)
 }
 
-func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte) error {
-	if err := checkFrameSize(max(parts.getSize(), len(ciphertext))); err != nil {
-		return err
+// networkFrames is the frameTransport over TLS.
+type networkFrames struct {
+	*peerConn
+	writeMutex sync.Mutex
+	header     [frameHeaderSize]byte // of the frame being read
+}
+
+func newNetworkFrameConn(conn *peerConn) *FrameConn {
+	return &FrameConn{&networkFrames{peerConn: conn}}
+}
+
+func (c *networkFrames) writeFrame(kind byte, parts Payload, body *bufferpool.Buffer) error {
+	var ciphertext []byte
+	if body != nil {
+		ciphertext = body.Bytes
 	}
 	prefix := bufferpool.Get(smallFrameSize)
 	defer prefix.Release()
@@ -91,15 +113,15 @@ func (c *FrameConn) writeFrame(kind byte, parts Payload, ciphertext []byte) erro
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if len(parts) == 0 && len(ciphertext) == 0 {
-		_, err := c.conn.Write(prefix.Bytes)
+		_, err := c.Write(prefix.Bytes)
 		return err
 	}
-	c.conn.socket.beginBatch()
-	_, err := c.conn.Write(prefix.Bytes)
+	c.socket.beginBatch()
+	_, err := c.Write(prefix.Bytes)
 	for ; err == nil && len(parts) > 0; parts = parts[1:] {
-		_, err = c.conn.Write(parts[0])
+		_, err = c.Write(parts[0])
 	}
-	return errors.Join(err, c.conn.socket.endBatch(ciphertext))
+	return errors.Join(err, c.socket.endBatch(ciphertext))
 }
 
 // appendFrame appends a frame's header to output, and then its parts for as long as output stays within
@@ -112,19 +134,16 @@ func appendFrame(output []byte, kind byte, parts Payload, maxSize int) ([]byte, 
 	return output, parts
 }
 
-// ReadFrame returns the next frame. The caller releases payload.
-func (c *FrameConn) ReadFrame() (kind byte, payload *bufferpool.Buffer, err error) {
-	return readFrame(c.conn, &c.header)
+func (c *networkFrames) ReadFrame() (kind byte, payload *bufferpool.Buffer, err error) {
+	return readFrame(c.Conn, &c.header)
 }
 
-// ReadCiphertext returns the size bytes that WriteFrameWithCiphertext sent after the frame just read.
-// TLS has not authenticated them, so the caller must. It also releases them.
-func (c *FrameConn) ReadCiphertext(size int) (*bufferpool.Buffer, error) {
+func (c *networkFrames) ReadCiphertext(size int) (*bufferpool.Buffer, error) {
 	if err := checkFrameSize(size); err != nil {
 		return nil, err
 	}
 	ciphertext := bufferpool.Get(size)
-	if err := c.conn.socket.readCiphertext(ciphertext.Bytes); err != nil {
+	if err := c.socket.readCiphertext(ciphertext.Bytes); err != nil {
 		ciphertext.Release()
 		return nil, err
 	}

@@ -16,9 +16,7 @@ func (p Payload) getSize() (size int) {
 	return size
 }
 
-// WriteFrames sends one frame for each payload in a single write, so that the peer wakes once for all
-// of them. It copies the payloads.
-func (c *FrameConn) WriteFrames(kind byte, payloads []Payload) error {
+func (c *networkFrames) WriteFrames(kind byte, payloads []Payload) error {
 	totalSize := 0
 	for _, payload := range payloads {
 		if err := checkFrameSize(payload.getSize()); err != nil {
@@ -35,7 +33,7 @@ func (c *FrameConn) WriteFrames(kind byte, payloads []Payload) error {
 
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.conn.socket.beginBatch()
-	_, err := c.conn.Write(frames.Bytes)
-	return errors.Join(err, c.conn.socket.endBatch(nil))
+	c.socket.beginBatch()
+	_, err := c.Write(frames.Bytes)
+	return errors.Join(err, c.socket.endBatch(nil))
 }

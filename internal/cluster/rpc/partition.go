@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,6 +50,22 @@ func (p *Partition) isBlocked(peerName string, flow direction) bool {
 		return slices.Contains(p.Rules().BlockTo, peerName)
 	}
 	return slices.Contains(p.Rules().BlockFrom, peerName)
+}
+
+// waitWhileBlocked delays bytes until the partition heals, as TCP retransmission does.
+func (p *Partition) waitWhileBlocked(peerName string, flow direction, isClosed func() bool,
+	deadline *atomic.Pointer[time.Time]) error {
+	const pollInterval = 10 * time.Millisecond
+	for p.isBlocked(peerName, flow) {
+		if isClosed() {
+			return net.ErrClosed
+		}
+		if limit := deadline.Load(); limit != nil && !limit.IsZero() && time.Now().After(*limit) {
+			return os.ErrDeadlineExceeded
+		}
+		time.Sleep(pollInterval)
+	}
+	return nil
 }
 
 // LimitUplink limits the total rate at which all connections send. Zero removes the limit.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -20,6 +21,16 @@ type Peer struct {
 	Name       string
 	Role       cluster.Role
 	Generation pki.Generation // of its certificate
+	// IsLocal means that the peer is in this process, and the connection passes buffers by reference.
+	IsLocal bool
+}
+
+func identifyPeer(certificate *x509.Certificate, address net.Addr) Peer {
+	subject := certificate.Subject
+	return Peer{
+		Addr: address, Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, "")),
+		Generation: pki.GetGeneration(certificate),
+	}
 }
 
 // GetPeer returns the caller of the handler that received ctx.
@@ -38,6 +49,8 @@ type peerConn struct {
 	peer        Peer
 	revocations *Revocations
 }
+
+func (c *peerConn) Peer() Peer { return c.peer }
 
 func (c *peerConn) RemoteAddr() net.Addr { return c.peer }
 
@@ -58,13 +71,8 @@ func authenticate(ctx context.Context, conn net.Conn, wrap func(net.Conn, *tls.C
 		_ = conn.Close()
 		return nil, fmt.Errorf("TLS handshake with %s: %w", conn.RemoteAddr(), err)
 	}
-	certificate := secure.ConnectionState().PeerCertificates[0]
-	subject := certificate.Subject
-	transport.partition, transport.peerName = partition, subject.CommonName
-	identity := Peer{
-		Addr: conn.RemoteAddr(), Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, "")),
-		Generation: pki.GetGeneration(certificate),
-	}
+	identity := identifyPeer(secure.ConnectionState().PeerCertificates[0], conn.RemoteAddr())
+	transport.partition, transport.peerName = partition, identity.Name
 	authenticated := &peerConn{Conn: secure, socket: transport, peer: identity, revocations: revocations}
 	if err := revocations.admitConnection(authenticated); err != nil {
 		if errors.Is(err, ErrRevoked) {

@@ -20,7 +20,7 @@ func (s *Server) answerRevokedPeer(conn *peerConn) {
 	getNodeAddress := s.getNodeAddress.Load()
 	if getNodeAddress != nil && conn.ConnectionState().NegotiatedProtocol == string(nodeAddressProtocol) {
 		_ = conn.SetWriteDeadline(time.Now().Add(handshakeTimeout))
-		_ = (&FrameConn{conn: conn}).WriteFrame(0, []byte((*getNodeAddress)(conn.peer.Name))) // The peer asks again.
+		_ = newNetworkFrameConn(conn).WriteFrame(0, []byte((*getNodeAddress)(conn.peer.Name))) // The peer asks again.
 	}
 }
 

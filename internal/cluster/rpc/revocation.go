@@ -19,7 +19,12 @@ type Revocations struct {
 	mutex          sync.Mutex
 	minGenerations map[string]pki.Generation // by node name
 	suspendedBelow pki.Generation
-	conns          sync.Map // each open *peerConn, as a key
+	conns          sync.Map // each open revocableConn, as a key
+}
+
+type revocableConn interface {
+	Peer() Peer
+	Close() error
 }
 
 // Revoke refuses the certificates of a node below minGeneration and closes their connections. A lower
@@ -50,7 +55,7 @@ func (r *Revocations) Suspend(minGeneration pki.Generation) {
 
 func (r *Revocations) closeRefusedConnections() {
 	for key := range r.conns.Range {
-		if conn := key.(*peerConn); r.checkPeer(conn.peer) != nil {
+		if conn := key.(revocableConn); r.checkPeer(conn.Peer()) != nil {
 			_ = conn.Close()
 		}
 	}
@@ -67,10 +72,10 @@ func (r *Revocations) checkPeer(peer Peer) error {
 }
 
 // admitConnection tracks conn until it is closed, unless it refuses the peer.
-func (r *Revocations) admitConnection(conn *peerConn) error {
+func (r *Revocations) admitConnection(conn revocableConn) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	err := r.checkPeer(conn.peer)
+	err := r.checkPeer(conn.Peer())
 	if err == nil {
 		r.conns.Store(conn, nil)
 	}

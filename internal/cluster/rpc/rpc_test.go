@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 )
@@ -88,8 +90,23 @@ func TestCertificateOfAnotherClusterIsRefused(t *testing.T) {
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
 
-func TestFramesRoundTrip(t *testing.T) {
-	server, client := startServer(t, nil)
+// runOnBothTransports runs test over the network and within the process.
+func runOnBothTransports(t *testing.T, test func(*testing.T, *Server, *Client)) {
+	for name, isLocal := range map[string]bool{"network": false, "local": true} {
+		t.Run(name, func(t *testing.T) {
+			server, client := startServer(t, &Partition{})
+			if isLocal {
+				client.LocalServers = &LocalServers{}
+				client.LocalServers.Add(server.Address(), server)
+			}
+			test(t, server, client)
+		})
+	}
+}
+
+func TestFramesRoundTrip(t *testing.T) { runOnBothTransports(t, checkFramesRoundTrip) }
+
+func checkFramesRoundTrip(t *testing.T, server *Server, client *Client) {
 	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
 		for kind, payload, err := conn.ReadFrame(); err == nil; kind, payload, err = conn.ReadFrame() {
 			_ = conn.WriteFrame(kind, payload.Bytes)
@@ -110,12 +127,15 @@ func TestFramesRoundTrip(t *testing.T) {
 }
 
 func TestCiphertextInterleavesWithFrames(t *testing.T) {
-	server, client := startServer(t, nil)
+	runOnBothTransports(t, checkCiphertextInterleaving)
+}
+
+func checkCiphertextInterleaving(t *testing.T, server *Server, client *Client) {
 	sizes := []int{1, 0, 4, 5, 100, readBufferSize - 30, readBufferSize, 1 << 20, 3}
 	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
 		for kind, payload, err := conn.ReadFrame(); err == nil; kind, payload, err = conn.ReadFrame() {
 			if ciphertext, err := conn.ReadCiphertext(sizes[kind]); err == nil {
-				_ = conn.WriteFrameWithCiphertext(kind, payload.Bytes, ciphertext.Bytes)
+				_ = conn.WriteFrameWithCiphertext(kind, payload.Bytes, ciphertext)
 			}
 		}
 	})
@@ -126,7 +146,7 @@ func TestCiphertextInterleavesWithFrames(t *testing.T) {
 	data := bytes.Repeat([]byte{21, 3, 3, 0, 2}, 1<<18)
 	go func() {
 		for index, size := range sizes {
-			_ = conn.WriteFrameWithCiphertext(byte(index), data[:index*5000], data[:size])
+			_ = conn.WriteFrameWithCiphertext(byte(index), data[:index*5000], bufferpool.Copy(data[:size]))
 		}
 	}()
 	for index, size := range sizes {
@@ -139,6 +159,40 @@ func TestCiphertextInterleavesWithFrames(t *testing.T) {
 	}
 	_, err = conn.ReadCiphertext(MaxFrameSize + 1)
 	require.ErrorContains(t, err, "exceeds the limit")
+}
+
+func TestFrameConnectionObeysRolesPartitionsAndRevocations(t *testing.T) {
+	runOnBothTransports(t, func(t *testing.T, server *Server, client *Client) {
+		greet := func(_ context.Context, conn *FrameConn) {
+			for err := error(nil); err == nil; _, _, err = conn.ReadFrame() {
+				_ = conn.WriteFrame(0, []byte(conn.Peer().Name))
+			}
+		}
+		dial := func(protocol Protocol, callers Callers) *FrameConn {
+			protocol.Handle(server, callers, greet)
+			conn, err := protocol.Dial(t.Context(), client, server.Address())
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = conn.Close() })
+			return conn
+		}
+		_, _, err := dial("gateways/1", FromGateway).ReadFrame()
+		require.Error(t, err)
+
+		conn := dial(echoProtocol, FromCapture)
+		_, payload, err := conn.ReadFrame()
+		require.NoError(t, err)
+		require.Equal(t, "capture-0", string(payload.Bytes))
+
+		server.partition.SetRules(PartitionRules{BlockTo: []string{"capture-0"}})
+		blocked := dial(echoProtocol, FromCapture)
+		require.NoError(t, blocked.SetReadDeadline(time.Now().Add(30*time.Millisecond)))
+		_, _, err = blocked.ReadFrame()
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+
+		server.Revocations.Revoke("capture-0", pki.NewGeneration(time.Now().Add(time.Hour)))
+		_, _, err = conn.ReadFrame()
+		require.Error(t, err)
+	})
 }
 
 func FuzzRecordReader(f *testing.F) {

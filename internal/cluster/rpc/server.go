@@ -21,13 +21,15 @@ const acceptRetryDelay = 50 * time.Millisecond
 type Server struct {
 	Revocations Revocations
 
-	listener  net.Listener
-	tlsConfig *tls.Config
-	partition *Partition
-	grpc      *grpc.Server
-	grpcConns chan net.Conn
-	methods   sync.Map // full method name to func(grpc.ServerStream) error
-	protocols sync.Map // protocol name to func(context.Context, *FrameConn)
+	listener   net.Listener
+	tlsConfig  *tls.Config
+	partition  *Partition
+	grpc       *grpc.Server
+	grpcConns  chan net.Conn
+	localConns chan localConnection
+	identity   Peer     // of this node
+	methods    sync.Map // full method name to func(grpc.ServerStream) error
+	protocols  sync.Map // protocol name to func(context.Context, *FrameConn)
 	// getNodeAddress is nil until ServeNodeAddresses.
 	getNodeAddress atomic.Pointer[func(name string) string]
 	ctx            context.Context
@@ -37,7 +39,10 @@ type Server struct {
 
 // NewServer starts serving a TCP listener. partition is nil unless fault injection is enabled.
 func NewServer(listener net.Listener, tlsConfig *tls.Config, partition *Partition) *Server {
-	s := &Server{listener: listener, partition: partition, grpcConns: make(chan net.Conn)}
+	s := &Server{
+		listener: listener, partition: partition, grpcConns: make(chan net.Conn), localConns: make(chan localConnection),
+		identity: getLocalIdentity(tlsConfig),
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.tlsConfig = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		config := tlsConfig.Clone()
@@ -53,6 +58,7 @@ func NewServer(listener net.Listener, tlsConfig *tls.Config, partition *Partitio
 	)
 	s.group.Go(func() { _ = s.grpc.Serve(grpcListener{listener, s}) })
 	s.group.Go(s.acceptConnections)
+	s.group.Go(s.acceptLocalConnections)
 	return s
 }
 
@@ -96,12 +102,16 @@ func (s *Server) serveConnection(accepted net.Conn) {
 		case <-s.ctx.Done():
 		}
 	}
+	s.serveFrames(protocol, newNetworkFrameConn(conn))
+}
+
+func (s *Server) serveFrames(protocol string, conn *FrameConn) {
 	defer conn.Close()
 	if handler, found := s.protocols.Load(protocol); found {
 		ctx, cancel := context.WithCancel(s.ctx)
 		defer cancel()
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		handler.(func(context.Context, *FrameConn))(ctx, &FrameConn{conn: conn})
+		handler.(func(context.Context, *FrameConn))(ctx, conn)
 	}
 }
 

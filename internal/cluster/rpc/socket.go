@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,8 @@ import (
 const MaxRetransmissionInterval = time.Second
 
 const (
-	readBufferSize        = 16 << 10
-	writeBatchSize        = 256 << 10
-	partitionPollInterval = 10 * time.Millisecond
+	readBufferSize = 16 << 10
+	writeBatchSize = 256 << 10
 )
 
 // socket is the TCP connection under TLS. It batches TLS records into large writes, carries
@@ -126,16 +124,6 @@ func (s *socket) SetWriteDeadline(deadline time.Time) error {
 	return s.Conn.SetWriteDeadline(deadline)
 }
 
-// waitWhileBlocked delays bytes until the partition heals, as TCP retransmission does.
 func (s *socket) waitWhileBlocked(flow direction, deadline *atomic.Pointer[time.Time]) error {
-	for s.partition.isBlocked(s.peerName, flow) {
-		if s.closed.Load() {
-			return net.ErrClosed
-		}
-		if limit := deadline.Load(); limit != nil && !limit.IsZero() && time.Now().After(*limit) {
-			return os.ErrDeadlineExceeded
-		}
-		time.Sleep(partitionPollInterval)
-	}
-	return nil
+	return s.partition.waitWhileBlocked(s.peerName, flow, s.closed.Load, deadline)
 }

@@ -21,7 +21,7 @@ func dialStalledPeer(t *testing.T) (conn *FrameConn, descriptor int) {
 	conn, err := echoProtocol.Dial(t.Context(), client, server.Address())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	raw, err := conn.conn.socket.Conn.(syscall.Conn).SyscallConn()
+	raw, err := conn.frameTransport.(*networkFrames).socket.Conn.(syscall.Conn).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(value uintptr) { descriptor = int(value) }))
 	return conn, descriptor

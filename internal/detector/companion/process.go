@@ -46,6 +46,13 @@ func findProgram() (string, error) {
 	return exec.LookPath(programName)
 }
 
+type niceKey struct{}
+
+// WithNice returns a context whose companions run with the given nice value.
+func WithNice(ctx context.Context, nice int) context.Context {
+	return context.WithValue(ctx, niceKey{}, nice)
+}
+
 // Start runs the companion that is beside this executable or on the PATH, and waits until it is ready.
 // The process is killed when ctx ends.
 func Start(ctx context.Context, arguments ...string) (*Process, error) {
@@ -80,6 +87,10 @@ func Start(ctx context.Context, arguments ...string) (*Process, error) {
 	if first.Error != "" {
 		p.Close()
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, first.Error)
+	}
+	if nice, found := ctx.Value(niceKey{}).(int); found && nice > 0 {
+		// This covers every thread. It fails only if the process has inherited a higher value.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.GetPID(), nice)
 	}
 	return p, nil
 }

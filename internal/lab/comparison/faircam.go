@@ -1,8 +1,10 @@
 package comparison
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -30,6 +32,10 @@ type faircamOptions struct {
 type faircamRecorder struct{ cluster *launcher.Cluster }
 
 func (o faircamOptions) startRecorder(ctx context.Context, setup runSetup) (recorder, error) {
+	if o.executable != "" && o.counts.Machines > 0 { // An earlier release cannot share a process.
+		help, _ := exec.CommandContext(ctx, o.executable, "node", "--help").Output()
+		o.counts.SeparateProcesses = o.counts.SeparateProcesses || !bytes.Contains(help, []byte("--with="))
+	}
 	specs := o.counts.BuildSpecs()
 	for index := range specs {
 		specs[index].Args = slices.Concat(admissionFlags, o.nodeFlags)

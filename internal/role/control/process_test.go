@@ -50,9 +50,9 @@ func runControlProcess(encoded string) error {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		cancel()
 	}()
-	return node.Run(ctx, process.Node, func(ctx context.Context, env *node.Env) error {
+	return node.Run(ctx, node.Spec{Config: process.Node, RunRole: func(ctx context.Context, env *node.Env) error {
 		return control.Run(ctx, env, process.Control)
-	})
+	}})
 }
 
 // controlProcess is a control node in a child process.

@@ -50,14 +50,10 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.applyDefaults(env.Config); err != nil {
 		return err
 	}
-	// With every processor busy in a batch, Go polls the network only every 10 ms.
-	env.Governor.RaiseLimit(config.Workers + 2)
-	if err := lowerPriority(config.DetectNice); err != nil {
-		env.Logger.Warn("detection keeps its normal CPU priority", "detect_nice", config.DetectNice, "error", err)
-	}
-	// The companions inherit the priority, and outlive ctx until the server has closed.
+	// The companions outlive ctx until the server has closed.
 	detectorContext, stopDetectors := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDetectors()
+	detectorContext = yieldToRecording(detectorContext, env, &config)
 	detectors, err := newDetectors(detectorContext, config.DetectorConfig, config.Workers)
 	if err != nil {
 		return err

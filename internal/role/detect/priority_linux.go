@@ -41,6 +41,12 @@ func lowerPriority(increment int) error {
 	return lowerSessionPriority(increment)
 }
 
+// lowerThreadPriority adds increment to the nice value of the calling thread, which needs no privilege.
+func lowerThreadPriority(increment int) {
+	inherited, _ := getNice(0)
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, min(inherited+increment, maxNice))
+}
+
 // lowerSessionPriority sets the nice value of the autogroup if this process leads its session, as an installed node
 // does. With autogroup scheduling, a thread's nice value counts only against threads of the same session.
 func lowerSessionPriority(nice int) error {

@@ -12,3 +12,6 @@ func lowerPriority(increment int) error {
 	}
 	return unix.Setpriority(unix.PRIO_PROCESS, 0, min(inherited+increment, maxNice))
 }
+
+// lowerThreadPriority does nothing, since only Linux has a nice value for each thread.
+func lowerThreadPriority(int) {}

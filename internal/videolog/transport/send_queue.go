@@ -99,7 +99,7 @@ func writeItem[T any](conn *rpc.FrameConn, encoded *bytes.Buffer, item *outgoing
 	}
 	payload := segment.AppendHeader(encoded.Bytes(), item.segment.Header)
 	if item.segment.Encrypted {
-		return conn.WriteFrameWithCiphertext(frameWithSegment, payload, item.segment.Body.Bytes)
+		return conn.WriteFrameWithCiphertext(frameWithSegment, payload, item.segment.Body)
 	}
 	return conn.WriteFrame(frameWithSegment, payload, item.segment.Body.Bytes)
 }
