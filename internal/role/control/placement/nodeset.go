@@ -18,7 +18,8 @@ const (
 const partnerWeight = 8
 
 // ChooseNodeset returns up to size members of writer's record subset, on distinct machines, for a new
-// epoch of camera. Each next member is in a failure domain with the fewest members so far. The first
+// epoch of camera. The first is on writer's machine if that has the capacity, since its copy then needs no network.
+// Each next member is in a failure domain with the fewest members so far. The first
 // CopyCount are far below their share of writer's traffic, and share little video with each other. If they are full,
 // the others complete a write quorum that has space.
 func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Member, size int) []string {
@@ -30,7 +31,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 		remaining[index] = l.newCandidate(camera.ID, writer, member, halfDemand)
 	}
 	nodeset := make([]string, 0, size)
-	var hasDownMember bool
+	var hasDownMember, isFirstLocal bool
 	var domainsWithSpace []string
 	for len(nodeset) < size && len(remaining) > 0 {
 		var best candidate
@@ -45,6 +46,11 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 				(next.Node.Capacity.IsFull || slices.Contains(domainsWithSpace, next.domain)) {
 				rank.spacePenalty = 1
 			}
+			if len(nodeset) == 0 && next.isPreferredLocal {
+				rank.load = -1 / next.totalLoad // below every remote load
+			} else if len(nodeset) == 1 && isFirstLocal { // Only half of the copies remain to balance the load.
+				rank.load *= next.totalLoad * next.totalLoad
+			}
 			if next.Share == 0 {
 				rank.domainMemberCount = size
 			}
@@ -55,7 +61,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 		remaining = slices.DeleteFunc(remaining, func(other candidate) bool { return other.Node.Machine == best.Node.Machine })
 		// Two members that are down could be a write quorum, which would block the seal.
 		if best.Node.DownSince == 0 || !hasDownMember || len(nodeset) < CopyCount {
-			nodeset = append(nodeset, best.Node.Name)
+			nodeset, isFirstLocal = append(nodeset, best.Node.Name), isFirstLocal || best.isPreferredLocal
 			for index := range remaining {
 				if remaining[index].domain == best.domain {
 					remaining[index].domainMemberCount++
@@ -79,6 +85,8 @@ type candidate struct {
 	// pairLoad is its load relative to its share as one of the first CopyCount members, and spareLoad as a later one.
 	// Both are +Inf for an unavailable member.
 	pairLoad, spareLoad float64
+	totalLoad           float64 // from all writers, relative to its weight
+	isPreferredLocal    bool
 }
 
 func (l *Load) newCandidate(cameraID, writer string, member Member, addedBytes float64) candidate {
@@ -89,7 +97,16 @@ func (l *Load) newCandidate(cameraID, writer string, member Member, addedBytes f
 		Member: member, domain: member.Node.GetFailureDomain(), hash: hashNames(cameraID, key.name),
 		pairLoad:  (float64(l.pairBytes[key]) + addedBytes) / member.Share * (totalLoad * totalLoad),
 		spareLoad: (float64(l.spareBytes[key]) + addedBytes) / member.Share,
+		totalLoad: totalLoad, isPreferredLocal: l.hasLocalCapacity(writer, member),
 	}
+}
+
+// hasLocalCapacity reports whether member is on writer's machine, and one copy of writer's cameras leaves enough of its
+// share for the second copies to balance the load.
+func (l *Load) hasLocalCapacity(writer string, member Member) bool {
+	const maxLocalShare = 0.75
+	return member.LocalCapacityShare > 0 && !member.Node.Capacity.IsFull && float64(l.owned[writer].MainBytesPerSecond) <=
+		maxLocalShare*member.LocalCapacityShare*CopyCount*float64(l.Total.MainBytesPerSecond)
 }
 
 // memberRank orders the candidates for the next member of a nodeset. The lowest is chosen.

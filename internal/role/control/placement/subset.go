@@ -23,6 +23,8 @@ const (
 type Member struct {
 	Node  *cluster.Node // read-only
 	Share float64       // zero for an unavailable node
+	// LocalCapacityShare is the node's share of its role's capacity if it can take work on the subset owner's machine.
+	LocalCapacityShare float64
 }
 
 // GetDetectSubset returns the detect nodes of a capture node.
@@ -43,7 +45,7 @@ func (t *Topology) GetDetectSubset(name string) []Member {
 			}
 		}
 	}
-	return members
+	return t.includeLocalNodes(members, name, cluster.RoleDetect)
 }
 
 // GetRecordSubset returns the record nodes of a capture node, or the peers of a record node. They are
@@ -61,6 +63,22 @@ func (t *Topology) GetRecordSubset(name string) []Member {
 		if node := &nodes[index]; !node.CanTakeWork() && node.State != cluster.NodeDecommissioning {
 			members = append(members, Member{Node: node})
 		}
+	}
+	return t.includeLocalNodes(members, name, cluster.RoleRecord)
+}
+
+// includeLocalNodes marks the nodes of role on the machine of a capture node, and adds those outside its window.
+func (t *Topology) includeLocalNodes(members []Member, name string, role cluster.Role) []Member {
+	owner := t.nodes[name]
+	for _, target := range t.arcsByMachine[owner.Machine] {
+		if target.node.Role != role || owner.Role != cluster.RoleCapture || target.length <= minShare {
+			continue
+		}
+		index := slices.IndexFunc(members, func(member Member) bool { return member.Node.Name == target.node.Name })
+		if index < 0 {
+			index, members = len(members), append(members, Member{Node: target.node, Share: minShare})
+		}
+		members[index].LocalCapacityShare = target.length
 	}
 	return members
 }

@@ -17,9 +17,10 @@ const maxVacantShare = 1.0 / 32
 
 // Topology is an immutable index of the cluster's nodes.
 type Topology struct {
-	nodes  map[string]cluster.Node
-	byRole map[cluster.Role][]cluster.Node // in ring order, without removed nodes
-	rings  map[cluster.Role][]arc          // only nodes that can take work
+	nodes         map[string]cluster.Node
+	byRole        map[cluster.Role][]cluster.Node // in ring order, without removed nodes
+	rings         map[cluster.Role][]arc          // only nodes that can take work
+	arcsByMachine map[string][]*arc
 	// arcCounts includes the vacant arcs, which rings omits.
 	arcCounts     map[cluster.Role]int
 	writableNodes []cluster.Node
@@ -32,6 +33,7 @@ type Topology struct {
 func NewTopology(nodes map[string]cluster.Node) *Topology {
 	t := &Topology{
 		nodes: nodes, byRole: map[cluster.Role][]cluster.Node{}, rings: map[cluster.Role][]arc{}, arcCounts: map[cluster.Role]int{},
+		arcsByMachine: map[string][]*arc{},
 	}
 	type ringKey struct {
 		hash uint64
@@ -56,6 +58,9 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		}
 		t.byRole[role] = members
 		t.rings[role], t.arcCounts[role] = buildRing(members)
+		for index, target := range t.rings[role] {
+			t.arcsByMachine[target.node.Machine] = append(t.arcsByMachine[target.node.Machine], &t.rings[role][index])
+		}
 	}
 	t.writableNodes = make([]cluster.Node, len(t.rings[cluster.RoleRecord]))
 	for index, target := range t.rings[cluster.RoleRecord] {
