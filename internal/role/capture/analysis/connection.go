@@ -31,6 +31,10 @@ const (
 	// A connection that has been unused for idleDiscountPeriod is assumed twice as fast as last measured,
 	// so that every connection is tried again.
 	idleDiscountPeriod = 200 * time.Millisecond
+	// A detect node in this process costs no network and no wakeup. It is preferred until another is expected to answer
+	// localPreference sooner, and beside it the others are tried again only rarely.
+	localPreference         = 5 * time.Millisecond
+	localIdleDiscountPeriod = 10 * time.Second
 )
 
 // request is a frame that a connection has accepted and its detector has not answered.
@@ -49,6 +53,7 @@ type request struct {
 type connection struct {
 	pool          *pool
 	name, address string
+	isLocal       bool
 	stop          context.CancelFunc
 
 	// The dispatcher's mutex protects the rest.
@@ -69,6 +74,7 @@ type connection struct {
 func startConnection(pool *pool, node cluster.Node) *connection {
 	ctx, cancel := context.WithCancel(pool.dispatcher.ctx)
 	c := &connection{pool: pool, name: node.Name, address: node.Address, stop: cancel}
+	c.isLocal = pool.dispatcher.config.Client.IsLocal(node.Address)
 	c.probeBackoff = backoff.ExponentialBackOff{
 		InitialInterval: minProbeInterval, MaxInterval: maxProbeInterval, Multiplier: 2,
 	}
@@ -235,9 +241,9 @@ func (c *connection) getOldestAge(now time.Time) time.Duration {
 
 // estimateDelay returns a score in seconds. It includes the age of the oldest request, so a detector
 // that hangs stops receiving frames well before its timeout.
-func (c *connection) estimateDelay(now time.Time) float64 {
+func (c *connection) estimateDelay(now time.Time, discountPeriod time.Duration) float64 {
 	if len(c.outstanding) == 0 {
-		return c.latency.Seconds() / (1 + now.Sub(c.sentAt).Seconds()/idleDiscountPeriod.Seconds())
+		return c.latency.Seconds() / (1 + now.Sub(c.sentAt).Seconds()/discountPeriod.Seconds())
 	}
 	backlog := float64(len(c.outstanding)) / float64(max(c.credit.WorkerCount, 1))
 	return max(c.latency, c.getOldestAge(now), time.Microsecond).Seconds() * (1 + backlog)

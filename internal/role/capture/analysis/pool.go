@@ -175,11 +175,19 @@ func (p *pool) chooseConnection(now time.Time, excluded []*connection) (best *co
 	bestScore, hasActive := 0.0, slices.ContainsFunc(p.connections, func(c *connection) bool {
 		return !c.isDraining && c.isUsable() && !slices.Contains(excluded, c)
 	})
+	discountPeriod := idleDiscountPeriod
+	if slices.ContainsFunc(p.connections, func(c *connection) bool { return c.isLocal && c.hasCredit() && !c.isDraining }) {
+		discountPeriod = localIdleDiscountPeriod
+	}
 	for _, connection := range p.connections {
 		if slices.Contains(excluded, connection) || !connection.hasCredit() || connection.isDraining && hasActive {
 			continue
 		}
-		if score := connection.estimateDelay(now); best == nil || score < bestScore {
+		score := connection.estimateDelay(now, discountPeriod)
+		if connection.isLocal {
+			score -= localPreference.Seconds()
+		}
+		if best == nil || score < bestScore {
 			best, bestScore = connection, score
 		}
 	}
