@@ -32,7 +32,8 @@ func TestIdleProcessUsesOneProcessorAndABurstUsesAll(t *testing.T) {
 	deadline := time.Now().Add(time.Minute)
 	for range 8 {
 		burst.Go(func() {
-			for runtime.GOMAXPROCS(0) == 1 && time.Now().Before(deadline) {
+			for isSerial := true; isSerial && time.Now().Before(deadline); {
+				isSerial = runtime.GOMAXPROCS(0) == 1
 			}
 		})
 	}

@@ -81,12 +81,16 @@ type Description struct {
 	}
 }
 
-// StartUp runs `faircam up --simulate 1` in the directory "data" until stop is called.
-func (s Shell) StartUp() (admin Shell, description Description, stop func()) {
+// StartUp runs `faircam up --simulate 1` in the directory "data" until stop is called. layout replaces the
+// default numbers of capture, record and detect nodes.
+func (s Shell) StartUp(layout ...string) (admin Shell, description Description, stop func()) {
+	if len(layout) == 0 {
+		layout = []string{"--capture", "1", "--record", "3", "--detect", "1"}
+	}
 	_ = os.Remove(s.GetPath("data/cluster.json")) // from an earlier run, if any
-	stop = s.Start("up.log", "up", "--data-dir", "data", "--listen", "127.0.0.1:0", "--simulate", "1", "--disk-quota",
-		"1GB",
-		"--control", "1", "--capture", "1", "--record", "3", "--detect", "1")
+	stop = s.Start("up.log", append([]string{
+		"up", "--data-dir", "data", "--listen", "127.0.0.1:0", "--simulate", "1", "--disk-quota", "1GB", "--control", "1",
+	}, layout...)...)
 	WaitUntil(s.t, "cluster.json is written", func() bool {
 		content, _ := os.ReadFile(s.GetPath("data/cluster.json"))
 		return json.Unmarshal(content, &description) == nil

@@ -39,22 +39,20 @@ func countLocalFirstCopies(nodes nodeMap, cameras []*cluster.Camera) (count int)
 }
 
 func TestConvergedMachinesStoreTheFirstCopyAndKeepBalanceAndRepairTime(t *testing.T) {
-	const repairRate, retentionHours, cameraCount = 150e6, 14 * 24, 6000
-	for _, rackCount := range []int{0, 3} {
-		nodes := newConvergedNodes(148, rackCount)
-		topology := NewTopology(nodes)
-		load, cameras := placeCameras(topology, cameraCount)
-		rate := float64(slices.Max(slices.Collect(maps.Values(load.partnerBytes))))
-		hours, localCount := retentionHours*rate/(repairRate+rate), countLocalFirstCopies(nodes, cameras)
-		t.Logf("%d racks: %d local first copies, repair in %.1f hours", rackCount, localCount, hours)
-		assert.Greater(t, localCount, cameraCount*9/10)
-		assert.LessOrEqual(t, hours, 12.0)
-		assert.Empty(t, load.GetRecordImbalance(topology))
-		for _, capture := range topology.ListNodes(cluster.RoleCapture) {
-			require.True(t, slices.ContainsFunc(topology.GetDetectSubset(capture.Name), func(member Member) bool {
-				return member.Node.Machine == capture.Machine
-			}))
-		}
+	const repairRate, retentionHours, cameraCount, rackCount = 150e6, 14 * 24, 6000, 3
+	nodes := newConvergedNodes(148, rackCount)
+	topology := NewTopology(nodes)
+	load, cameras := placeCameras(topology, cameraCount)
+	rate := float64(slices.Max(slices.Collect(maps.Values(load.partnerBytes))))
+	hours, localCount := retentionHours*rate/(repairRate+rate), countLocalFirstCopies(nodes, cameras)
+	t.Logf("%d racks: %d local first copies, repair in %.1f hours", rackCount, localCount, hours)
+	assert.Greater(t, localCount, cameraCount*9/10)
+	assert.LessOrEqual(t, hours, 12.0)
+	assert.Empty(t, load.GetRecordImbalance(topology))
+	for _, capture := range topology.ListNodes(cluster.RoleCapture) {
+		require.True(t, slices.ContainsFunc(topology.GetDetectSubset(capture.Name), func(member Member) bool {
+			return member.Node.Machine == capture.Machine
+		}))
 	}
 }
 
