@@ -1,8 +1,11 @@
 package apiclient
 
 import (
+	"archive/tar"
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,6 +36,33 @@ func (c *Client) ReadSegment(ctx context.Context, camera, segmentID string, buff
 		return buffer, fmt.Errorf("read segment %s of camera %s: %w", segmentID, camera, err)
 	}
 	return output.Bytes(), nil
+}
+
+// ReadSegments calls handle, in order, with each segment that overlaps [start, end). body is valid only during the
+// call. It lies in buffer, which may be nil, and which ReadSegments grows and returns.
+func (c *Client) ReadSegments(ctx context.Context, camera string, start, end time.Time, buffer []byte,
+	handle func(segmentID string, body []byte)) ([]byte, error) {
+	response, err := c.Open(ctx, BuildPath("cameras", camera, "segments.tar"), BuildRangeQuery(start, end))
+	if err != nil {
+		return buffer, err
+	}
+	defer response.Body.Close()
+	archive, output := tar.NewReader(bufio.NewReader(response.Body)), bytes.NewBuffer(buffer)
+	for {
+		output.Reset()
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			_, err = io.Copy(io.Discard, response.Body) // so that the connection is reused
+			return output.Bytes(), err
+		} else if err == nil {
+			output.Grow(int(min(header.Size, maxSegmentPreallocation)) + bytes.MinRead)
+			_, err = output.ReadFrom(archive)
+		}
+		if err != nil {
+			return output.Bytes(), fmt.Errorf("read the segments of camera %s: %w", camera, err)
+		}
+		handle(header.Name, output.Bytes())
+	}
 }
 
 // ListGaps returns the gaps in [start, end), in order.

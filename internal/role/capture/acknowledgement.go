@@ -22,6 +22,7 @@ func (o *ownership) handleAcknowledgement(header segment.Header, machines []stri
 	now := o.env.Clock.Now()
 	o.local.recordAcknowledgement(header, now)
 	o.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
+	o.counters.storagePhase.Observe(max(0, now.Sub(header.End).Seconds()))
 	o.publishSegment(header, machines, now)
 	if isPartial := o.backlog.acknowledgePart(header); isPartial {
 		o.importer.start(o.backlog)

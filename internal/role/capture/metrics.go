@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -16,6 +17,7 @@ type counters struct {
 	gaps, gapSeconds                                             *prometheus.CounterVec
 	provedJoins, unprovedJoins, importedSegments, unplacedFrames atomic.Uint64
 	recordingLag                                                 prometheus.Histogram
+	storagePhase                                                 prometheus.Observer
 	gapLogLimiter                                                rate.Sometimes
 }
 
@@ -27,6 +29,7 @@ func newCounters(registry prometheus.Registerer) *counters {
 		gapSeconds: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "faircam_capture_gap_seconds_total", Help: "Duration of the gaps that have ended.",
 		}, []string{"camera", "cause"}),
+		storagePhase:  measure.NewSegmentPhase(registry, "storage"),
 		gapLogLimiter: rate.Sometimes{Interval: time.Second},
 		recordingLag: promauto.With(registry).NewHistogram(prometheus.HistogramOpts{
 			Name: "faircam_capture_recording_lag_seconds", Help: "Acknowledgement time minus the start of each segment.",

@@ -55,6 +55,7 @@ func (s *feedService) encodeEventData(event *cluster.Event) ([]byte, error) {
 		return json.Marshal(s.alerts.convertLiveAlert(event))
 	case event.Segment != nil:
 		s.reader.RecordAcknowledgement(event.Segment.Header)
+		s.phases.observeSince(s.phases.segmentDelivery, event.Segment.AcknowledgedAt)
 		item := convertSegment(event.Segment.Header, event.Segment.Machines)
 		item.AcknowledgedAt = api.ConvertOptionalTime(event.Segment.AcknowledgedAt)
 		return json.Marshal(item)

@@ -11,10 +11,18 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/role/gateway/window"
+)
+
+// After fewer than fullBulkCount bulk events, the next ones wait for bulkInterval, so that a busy stream does not cost
+// the gateway and its consumer a wakeup and a system call for each event.
+const (
+	bulkInterval  = 10 * time.Millisecond
+	fullBulkCount = 128
 )
 
 // eventStream writes server-sent events. Bulk events wait for the send window, and all others pass them.
@@ -27,7 +35,9 @@ type eventStream struct {
 	deliveries []feed.Delivery
 	buffer     []byte
 	sendsState bool
-	sentState  []byte
+	// openedAt tells live alerts from replayed ones.
+	openedAt  clock.Time
+	sentState []byte
 
 	bulk *feed.Subscription
 	flow *window.Flow
@@ -50,16 +60,25 @@ func (e *eventStream) run() error {
 		return err
 	}
 	err := e.writeKeepalive()
+	pause, isPaused := time.NewTimer(0), true
+	defer pause.Stop()
 	for err == nil && e.call.httpRequest.Method != http.MethodHead {
 		bulkReady, granted := e.bulk.Ready(), (<-chan struct{})(nil)
 		if e.permission != nil {
 			bulkReady, granted = nil, e.permission.Granted
+		} else if isPaused {
+			bulkReady = nil
 		}
 		select {
 		case <-e.urgent.Ready():
 			err = e.writeUrgentEvents()
+		case <-pause.C:
+			isPaused = false
 		case <-bulkReady:
-			if e.bulkBacklog, err = e.bulk.Drain(nil); err == nil {
+			e.bulkBacklog, err = e.bulk.Drain(nil)
+			isPaused = len(e.bulkBacklog) < fullBulkCount
+			pause.Reset(bulkInterval)
+			if err == nil {
 				err = e.requestBulkBatch()
 			}
 		case <-granted:
@@ -126,7 +145,13 @@ func (e *eventStream) writeUrgentEvents() error {
 			return err
 		}
 	}
-	return errors.Join(drainError, e.call.writer.FlushError())
+	flushError, phases := e.call.writer.FlushError(), e.service.phases
+	for _, delivery := range e.deliveries {
+		if alert := delivery.Event.Alert; alert != nil && alert.RaisedAt >= e.openedAt {
+			phases.observeSince(phases.alertAtConsumer, alert.RaisedAt)
+		}
+	}
+	return errors.Join(drainError, flushError)
 }
 
 // requestBulkBatch takes about one chunk of events from bulkBacklog, and asks the send window for it.

@@ -26,6 +26,7 @@ type feedService struct {
 	directory     *cameraDirectory
 	streams       *streamSender
 	eventSlots    *slotLimit
+	phases        *phaseMetrics
 	encodedEvents eventCache
 }
 
@@ -79,7 +80,7 @@ func (s *feedService) streamEvents(call *request, input *streamEventsInput) erro
 		call.writer.Header().Set("X-Accel-Buffering", "no")
 		stream := &eventStream{
 			service: s, call: call, urgent: urgent, bulk: bulk, flow: s.streams.openFlow(call), sendsState: input.State,
-			cameras: urgentFilter.Cameras,
+			cameras: urgentFilter.Cameras, openedAt: s.phases.env.Clock.Now(),
 		}
 		defer stream.flow.Close()
 		return stream.run()

@@ -106,8 +106,9 @@ func (s *server) buildAlerts() {
 	s.alerts.addRoutes(s.router)
 	s.eventFeed = &feedService{
 		feed: s.feed, reader: s.reader, alerts: s.alerts, authorizer: s.authorizer, directory: s.directory, streams: s.streams,
-		eventSlots: newSlotLimit(s.env.Metrics, "event", s.config.MaxEventStreams),
+		eventSlots: newSlotLimit(s.env.Metrics, "event", s.config.MaxEventStreams), phases: newPhaseMetrics(s.env),
 	}
+	s.backgroundTasks = append(s.backgroundTasks, func(ctx context.Context) { s.eventFeed.phases.observeAlerts(ctx, s.feed) })
 	s.eventFeed.addRoutes(s.router)
 	(&auditService{directory: s.directory, eventReader: s.eventReader}).addRoutes(s.router)
 }
@@ -129,11 +130,13 @@ func (s *server) buildRecordings() {
 	}
 	s.live.addRoutes(s.router)
 	servedVersions, _ := lru.New[versionKey, string](servedVersionCount) // fails only for a size below 1
-	(&playbackService{
+	playback := &playbackService{
 		env: s.env, control: s.control, reader: s.reader, library: library, auth: s.auth, authorizer: s.authorizer,
 		auditor: s.auditor, streams: s.streams, eventReader: s.eventReader, recordings: s.recordings, alerts: s.alerts,
 		live: s.live, servedVersions: servedVersions,
-	}).addRoutes(s.router)
+	}
+	playback.addRoutes(s.router)
+	playback.addArchiveRoutes(s.router)
 	(&holdService{
 		env: s.env, control: s.control, reader: s.reader, cameras: s.cameras, authorizer: s.authorizer, auditor: s.auditor,
 		lists: s.lists,
