@@ -5,14 +5,9 @@ import (
 	"fmt"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 )
-
-// recentAlertCount IDs are kept to drop the alerts that a resumed feed repeats.
-const recentAlertCount = 1 << 16
 
 // AlertCommand is `faircam alert`.
 type AlertCommand struct {
@@ -53,10 +48,9 @@ func (c *alertWatchCommand) Run(ctx context.Context, s *Session) error {
 			return err
 		}
 	}
-	printed, _ := lru.New[string, struct{}](recentAlertCount) // fails only for a size below 1
 	isFailureReported := false
-	err := s.StreamEvents(ctx, apiclient.EventOptions{
-		Types: []string{api.EventAlert}, Cameras: c.Camera,
+	err := s.StreamAlerts(ctx, apiclient.EventOptions{
+		Cameras: c.Camera,
 		OnConnect: func() {
 			isFailureReported = false
 			printNote("Connected to %s.", s.GetURL())
@@ -69,7 +63,7 @@ func (c *alertWatchCommand) Run(ctx context.Context, s *Session) error {
 		},
 	}, func(event apiclient.Event) error {
 		alert, err := apiclient.DecodeEvent[api.Alert](event)
-		if isRepeated, _ := printed.ContainsOrAdd(alert.ID, struct{}{}); err != nil || isRepeated {
+		if err != nil {
 			return err
 		}
 		line := string(event.Data)

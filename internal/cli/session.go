@@ -15,7 +15,7 @@ import (
 
 // Options are the flags of every API command.
 type Options struct {
-	URL    []string `group:"Connection" env:"FAIRCAM_URL" default:"http://127.0.0.1:8080" help:"Gateway URL. With several, separated by commas, the first that answers is used."`
+	URL    []string `group:"Connection" env:"FAIRCAM_URL" default:"http://127.0.0.1:8080" help:"Gateway URL. With several, separated by commas, each host prefers them in its own order."`
 	Token  string   `group:"Connection" env:"FAIRCAM_TOKEN" help:"API token."`
 	CAFile string   `group:"Connection" env:"FAIRCAM_CA_FILE" name:"ca-file" placeholder:"FILE" help:"The cluster's ca.pem, for a gateway that serves its own certificate."`
 	JSON   bool     `help:"Print the result as JSON."`
@@ -33,7 +33,9 @@ func (o *Options) ProvideSession() (*Session, error) {
 		return nil, errors.New("no API token: set FAIRCAM_TOKEN to the admin token that `faircam up` or `faircam init` " +
 			"printed, or to one from `faircam token create`")
 	}
-	client, err := apiclient.New(apiclient.Options{URLs: o.URL, Token: o.Token, CAFile: o.CAFile})
+	// The commands of one host keep to one gateway, which has seen their earlier changes.
+	hostname, _ := os.Hostname()
+	client, err := apiclient.New(apiclient.Options{URLs: o.URL, SpreadKey: hostname, Token: o.Token, CAFile: o.CAFile})
 	return &Session{Client: client, asJSON: o.JSON}, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -17,6 +18,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -38,8 +40,11 @@ var ErrNoReply = errors.New("no gateway replied")
 type Options struct {
 	// URLs are the gateways, such as https://gateway-0:8080. The client uses the first one and moves
 	// to the next when a gateway cannot be reached.
-	URLs  []string
-	Token string
+	URLs []string
+	// SpreadKey, unless empty, replaces the order of URLs with one that depends on it. Clients with different keys
+	// spread evenly over the gateways, and so do those of a gateway that fails.
+	SpreadKey string
+	Token     string
 	// CAFile is a PEM file with certificates to trust in addition to the system's.
 	CAFile string
 	// ResponseTimeout bounds the wait for a reply's headers, and for each part of its body. The default is 60 s.
@@ -70,6 +75,12 @@ func New(options Options) (*Client, error) {
 			return nil, fmt.Errorf("gateway URL %q is invalid: use http://HOST:PORT or https://HOST:PORT", rawURL)
 		}
 		client.urls = append(client.urls, strings.TrimSuffix(strings.TrimRight(parsed.String(), "/"), api.BasePath))
+	}
+	if options.SpreadKey != "" {
+		slices.SortFunc(client.urls, func(a, b string) int {
+			first, second := sha256.Sum256([]byte(options.SpreadKey+" "+a)), sha256.Sum256([]byte(options.SpreadKey+" "+b))
+			return bytes.Compare(first[:], second[:])
+		})
 	}
 	client.hasReplied = make([]atomic.Bool, len(client.urls))
 	tlsConfig, err := loadTLSConfig(options.CAFile)
