@@ -38,6 +38,7 @@ func TestAttachedRun(t *testing.T) {
 	command.Token, command.SimulatorToken = running.AdminToken, "simulator-token"
 	command.Credentials = filepath.Join(directory, "credentials", "control-0.json")
 	command.SaveRun, command.Plot = filepath.Join(directory, "saved.run"), filepath.Join(directory, "plot.svg")
+	command.SaveObservations = true
 	command.ShardCount, command.Coordinator = 3, loopbacktest.ReserveAddress(t)
 	for _, gateway := range running.ListNodes(cluster.RoleGateway) {
 		command.Attach = append(command.Attach, gateway.APIURL)
@@ -61,6 +62,7 @@ func TestAttachedRun(t *testing.T) {
 	}
 	report := requireOnlyKnownViolations(t, command, shards.Wait())
 	assert.Positive(t, report.Measures["failover_gap_ms.max"])
+	assert.Positive(t, report.Faults[1].Measures["failover.first_acknowledgement_ms.max"])
 	assert.Len(t, report.Clocks, len(command.Simulators)+command.ShardCount)
 	plot, err := os.ReadFile(command.Plot)
 	require.NoError(t, err)
@@ -69,8 +71,14 @@ func TestAttachedRun(t *testing.T) {
 	require.NoError(t, err)
 	assert.Zero(t, status.Cameras.Total, "the run removes its cameras")
 
+	// The shards' own evaluations gave the result that their saved observations give.
+	command.LoadRun, command.SaveRun = command.SaveRun, ""
+	loaded := requireOnlyKnownViolations(t, command, command.Run(t.Context()))
+	assert.Equal(t, report.ViolationCounts, loaded.ViolationCounts)
+	assert.Equal(t, report.Measures, loaded.Measures)
+
 	// The same gaps are losses when the fault is attributed to a machine that owned no camera.
-	command.LoadRun, command.SaveRun, command.External = command.SaveRun, "", map[string]string{"crash": "detect-0"}
+	command.External = map[string]string{"crash": "detect-0"}
 	require.Error(t, command.Run(t.Context()))
 	assert.Contains(t, readReport(t, command).ViolationCounts, checker.FramesLost)
 }

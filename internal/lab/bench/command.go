@@ -36,8 +36,8 @@ type Command struct {
 	RequireTargets    bool             `help:"Also fail when one of the scenario's targets is missed."`
 	CongestionControl string           `placeholder:"NAME" enum:",bbr,cubic,reno" default:"" help:"TCP congestion control of the local cluster, whose machines then get separate network namespaces."`
 	WorkDir           string           `type:"path" help:"Directory in which the local cluster's temporary directory is created. Default: the system's."`
-	LatenessLimit     time.Duration    `default:"250ms" help:"Lateness of a local simulator above which the run is invalid. An observer may be four times as late."`
-	SaveRun           string           `type:"path" help:"Save everything that was observed to this file, for --load-run."`
+	LatenessLimit     time.Duration    `default:"250ms" help:"Lateness of a local simulator above which its cameras count as faulty. An observer that is four times as late makes the run invalid."`
+	SaveRun           string           `type:"path" help:"Save the run to this file, for --load-run."`
 	LoadRun           string           `type:"path" help:"Run nothing, and compute the report from a file of --save-run."`
 	Verbose           bool             `help:"Log the checker's failed requests."`
 
@@ -50,6 +50,7 @@ type Command struct {
 	Credentials       string            `group:"Attached runs" type:"path" help:"Credentials file of a control node, for injecting faults."`
 	MetricsPortOffset int               `group:"Attached runs" default:"1" help:"A node's metrics port minus its RPC port."`
 	External          map[string]string `group:"Attached runs" placeholder:"ENTRY=MACHINE[@START[/END]]" help:"Machine of an external timeline entry, and optionally its actual RFC 3339 times."`
+	SaveObservations  bool              `group:"Attached runs" help:"Also save what the other shards observed, which --load-run needs to change an external fault. It is the default when one missed its time."`
 	StartAt           time.Time         `group:"Attached runs" help:"RFC 3339 start of the timeline. Default: as soon as every camera is recorded."`
 	KeepCameras       bool              `group:"Attached runs" help:"Leave the cameras admitted at the end."`
 	ShardCount        int               `group:"Attached runs" default:"1" help:"Number of checker shards."`
@@ -85,11 +86,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return c.runRemoteShard(ctx, plan)
 	}
 	if c.LoadRun != "" {
-		record, err := loadRunRecord(c.LoadRun)
-		if err != nil {
-			return err
-		}
-		return c.publishReport(plan, record)
+		return c.judgeSavedRun(plan)
 	}
 	if c.needsNetwork(plan) {
 		if err := emulation.Isolate(); err != nil {
@@ -100,6 +97,21 @@ func (c *Command) Run(ctx context.Context) error {
 		}
 	}
 	return c.runCoordinator(ctx, plan)
+}
+
+func (c *Command) judgeSavedRun(plan *scenario.Plan) error {
+	record, err := loadRunRecord(c.LoadRun)
+	if err != nil {
+		return err
+	}
+	external, err := c.parseExternalFaults(plan)
+	if err != nil {
+		return err
+	}
+	if err := record.applyLaterFaults(external); err != nil {
+		return err
+	}
+	return c.publishReport(plan, record)
 }
 
 func (c *Command) isAttached() bool { return len(c.Attach) > 0 || c.ClusterFile != "" }

@@ -129,7 +129,7 @@ func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) er
 	steps := newTimeline(r, local)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		record.shardResult, err = local.observeRun(groupContext)
+		record.Observations, err = local.observeRun(groupContext)
 		return err
 	})
 	group.Go(func() error {
@@ -151,26 +151,37 @@ func (r *coordinator) measureScenario(ctx context.Context, record *runRecord) er
 	for _, observations := range steps.offeredObservations {
 		record.Observations.Merge(observations)
 	}
-	record.Truth = checker.Truth{
-		Duration: r.plan.Scenario.Duration, Faults: steps.faults, Cameras: r.simulators.buildTruth(r.schedule.start),
-	}
-	record.Errors = append(record.Errors, r.simulators.listLateness(r.schedule.start, record.Truth.Duration)...)
+	record.Playbacks = local.playbacks
 	record.Errors = append(record.Errors, r.cluster.listExitedNodes()...)
 	offsets, err := r.simulators.measureClocks(ctx)
-	record.ClockOffsets = append(record.ClockOffsets, offsets...)
-	record.ClockOffsets = append(record.ClockOffsets, r.schedule.clusterOffset)
-	for _, err := range []error{err, r.shards.mergeResults(ctx, &record.shardResult)} {
+	record.ClockOffsets = append(offsets, r.schedule.clusterOffset)
+	for _, err := range []error{err, r.collectShards(ctx, record, steps.faults)} {
 		if err != nil {
 			record.Errors = append(record.Errors, err.Error())
 		}
 	}
-	r.logger.Info("shard results merged", "camera_count", len(record.Observations.Cameras))
-	if count := record.Observations.Counters.UnreadSegmentCount; count > 0 {
-		record.Errors = append(record.Errors,
-			fmt.Sprintf("reads were too slow to verify %d segments before they expired: raise cluster.retention or add shards",
-				count))
-	}
 	return ctx.Err()
+}
+
+// collectShards completes the record's Truth, and adds what the other shards conclude from it.
+func (r *coordinator) collectShards(ctx context.Context, record *runRecord, faults []checker.Fault) error {
+	duration := r.plan.Scenario.Duration
+	record.Truth = checker.Truth{
+		Duration: duration, Faults: faults, Cameras: r.simulators.buildTruth(record.Start, duration),
+		Machines: map[string]string{},
+	}
+	for _, member := range r.cluster.nodes {
+		record.Truth.Machines[member.Name] = member.Machine
+	}
+	record.SimulatorDelays = r.simulators.listWorstDelays(record.Start, duration)
+	external, _ := r.parseExternalFaults(r.plan) // checkTimeline has made the same call.
+	record.applyExternalFaults(external)
+	results, err := r.shards.collectResults(ctx, truthMessage{
+		Truth: record.Truth, NeedsObservations: r.SaveObservations || len(record.listUnconfirmedFaults()) > 0,
+	})
+	record.addShardResults(results)
+	r.logger.Info("shard results merged", "shard_count", len(results)+1)
+	return err
 }
 
 // schedule relates the timeline to this machine's clock and the cluster's.

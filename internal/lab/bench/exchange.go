@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -20,7 +22,8 @@ import (
 )
 
 // Shards exchange only data with the coordinator. Each reads its own copy of the scenario, fetches
-// a startMessage with GET /v1/shards/{index}/start and sends its result with PUT .../result.
+// a startMessage with GET /v1/shards/{index}/start, observes the run, fetches a truthMessage with GET .../truth,
+// and sends its result with PUT .../result.
 const (
 	shardJoinTimeout   = 10 * time.Minute
 	shardResultTimeout = checker.MaxSettleTime + time.Minute
@@ -35,6 +38,13 @@ type startMessage struct {
 	CameraIndexes [][]int
 }
 
+// truthMessage lets a shard evaluate its observations.
+type truthMessage struct {
+	Truth checker.Truth
+	// NeedsObservations asks for the observations as well, which are much larger than their evaluation.
+	NeedsObservations bool
+}
+
 // shardServer is the coordinator's end of the exchange. With one shard it does not listen.
 type shardServer struct {
 	server        *http.Server
@@ -44,6 +54,9 @@ type shardServer struct {
 	// start is set before started is closed.
 	started chan struct{}
 	start   startMessage
+	// encodedTruth is set before ended is closed.
+	ended        chan struct{}
+	encodedTruth bytes.Buffer
 
 	mutex   sync.Mutex
 	joined  map[int]bool
@@ -61,12 +74,13 @@ func (c *Command) startShardServer(plan *scenario.Plan) (*shardServer, error) {
 	s := &shardServer{
 		server: &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}, authorization: "Bearer " + c.SimulatorToken,
 		fingerprint: c.computeFingerprint(plan), shardCount: c.ShardCount, started: make(chan struct{}),
-		joined: map[int]bool{}, results: map[int]shardResult{},
+		ended: make(chan struct{}), joined: map[int]bool{}, results: map[int]shardResult{},
 	}
 	if c.ShardCount == 1 {
 		return s, nil
 	}
 	mux.HandleFunc("GET /v1/shards/{index}/start", s.authorizeShard(s.handleStart))
+	mux.HandleFunc("GET /v1/shards/{index}/truth", s.authorizeShard(s.handleTruth))
 	mux.HandleFunc("PUT /v1/shards/{index}/result", s.authorizeShard(s.handleResult))
 	listener, err := net.Listen("tcp", c.Coordinator)
 	if err != nil {
@@ -110,10 +124,18 @@ func (s *shardServer) handleStart(writer http.ResponseWriter, request *http.Requ
 	}
 }
 
+func (s *shardServer) handleTruth(writer http.ResponseWriter, request *http.Request, _ int) {
+	select {
+	case <-s.ended:
+		_, _ = writer.Write(s.encodedTruth.Bytes())
+	case <-request.Context().Done():
+	}
+}
+
 func (s *shardServer) handleResult(writer http.ResponseWriter, request *http.Request, index int) {
 	var result shardResult
-	if err := decodeCompressed(request.Body, &result); err != nil || result.Observations == nil {
-		http.Error(writer, fmt.Sprintf("the result has no valid observations: %v", err), http.StatusBadRequest)
+	if err := decodeCompressed(request.Body, &result); err != nil || result.Share == nil {
+		http.Error(writer, fmt.Sprintf("the result has no valid evaluation: %v", err), http.StatusBadRequest)
 		return
 	}
 	s.mutex.Lock()
@@ -132,17 +154,18 @@ func (s *shardServer) announceStart(start startMessage) {
 	close(s.started)
 }
 
-// mergeResults adds the results that arrive in time to total, and fails unless all do.
-func (s *shardServer) mergeResults(ctx context.Context, total *shardResult) error {
+// collectResults sends truth to the shards. It returns the results that arrive in time, and fails unless all do.
+func (s *shardServer) collectResults(ctx context.Context, truth truthMessage) ([]shardResult, error) {
+	if err := encodeCompressed(&s.encodedTruth, truth); err != nil {
+		return nil, err
+	}
+	close(s.ended)
 	err := pollUntil(ctx, shardResultTimeout, 100*time.Millisecond, func() error {
 		return checkAllShards(s, s.results, "sent no result")
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, result := range s.results {
-		total.merge(result)
-	}
-	return err
+	return slices.Collect(maps.Values(s.results)), err
 }
 
 func checkAllShards[T any](s *shardServer, present map[int]T, failure string) error {
@@ -177,12 +200,23 @@ func (c *Command) runRemoteShard(ctx context.Context, plan *scenario.Plan) error
 	}
 	times := schedule{start: time.Now().Add(time.Until(start.ClusterStart) - offset.Offset), clusterOffset: offset}
 	c.logger.Info("timeline scheduled", "start", times.start.UTC().Format(time.RFC3339Nano), "shard_index", c.ShardIndex)
-	result, err := c.newShard(plan, attached, times, start.CameraIndexes).observeRun(ctx)
+	local := c.newShard(plan, attached, times, start.CameraIndexes)
+	observations, err := local.observeRun(ctx)
 	if err != nil {
 		return err
 	}
+	var ended truthMessage
+	if err := c.callCoordinator(ctx, plan, http.MethodGet, "truth", nil, &ended); err != nil {
+		return err
+	}
 	offset.Source = fmt.Sprintf("cluster, from shard %d", c.ShardIndex)
-	result.ClockOffsets = []clockOffset{offset}
+	result := shardResult{
+		Share: checker.EvaluateShare(&ended.Truth, observations), Playbacks: local.playbacks,
+		ClockOffsets: []clockOffset{offset},
+	}
+	if ended.NeedsObservations {
+		result.Observations = observations
+	}
 	var body bytes.Buffer
 	if err := encodeCompressed(&body, result); err != nil {
 		return err
@@ -196,7 +230,7 @@ func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, meth
 	url := fmt.Sprintf("http://%s/v1/shards/%d/%s", c.Coordinator, c.ShardIndex, resource)
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: shardJoinTimeout}
 	timeout := shardJoinTimeout
-	if reply == nil {
+	if resource != "start" {
 		timeout = shardResultTimeout
 	}
 	var rejection error

@@ -72,18 +72,14 @@ func isAnswering(target *launcher.Node) bool {
 	return err == nil || hasCertificate
 }
 
-// applyExternalFaults sets the actual machines and times of external faults. It makes the run invalid for
-// each fault without a given time that was not seen to start within its tolerance.
+// applyExternalFaults sets the actual machines and times of external faults.
 func (r *runRecord) applyExternalFaults(actual map[string]externalFault) {
 	for index := range r.Truth.Faults {
 		fault := &r.Truth.Faults[index]
 		external := actual[fault.Name]
 		if !external.start.IsZero() {
 			start := external.start.Sub(r.Start)
-			fault.Interval = checker.Interval{Start: start, End: start + fault.Length()}
-		} else if err := r.checkExternalStart(fault); err != nil {
-			r.Errors = append(r.Errors, fmt.Sprintf("external fault %q %v: use --load-run with --external %[1]s=MACHINE@TIME",
-				fault.Name, err))
+			fault.Interval, fault.ObservedStart = checker.Interval{Start: start, End: start + fault.Length()}, &start
 		}
 		if !external.end.IsZero() {
 			fault.End = external.end.Sub(r.Start)
@@ -98,6 +94,18 @@ func (r *runRecord) applyExternalFaults(actual map[string]externalFault) {
 			}
 		}
 	}
+}
+
+// listUnconfirmedFaults describes each external fault without a given time that was not seen to start within its
+// tolerance. Such a fault makes the run invalid.
+func (r *runRecord) listUnconfirmedFaults() (messages []string) {
+	for _, fault := range r.Truth.Faults {
+		if err := r.checkExternalStart(&fault); err != nil {
+			messages = append(messages, fmt.Sprintf("external fault %q %v: use --load-run with --external %[1]s=MACHINE@TIME",
+				fault.Name, err))
+		}
+	}
+	return messages
 }
 
 func (r *runRecord) checkExternalStart(fault *checker.Fault) error {

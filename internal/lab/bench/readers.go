@@ -48,7 +48,9 @@ func (p playbackSample) showsCameraFault(faults []checker.Fault) bool {
 
 // player requests one clip after another.
 type player struct {
-	gateways     *checker.Gateways
+	gateways *checker.Gateways
+	// gatewayIndex is that of the preferred gateway.
+	gatewayIndex int
 	chooseCamera func() scenario.Camera
 	// waitBeforeRead blocks until the player may read on, when the bytes so far would have played until
 	// deadline. It returns false to stop.
@@ -95,6 +97,10 @@ func (s *shard) buildClient(step scenario.Step, index int) func(context.Context)
 	}, waitBeforeRead: checker.SleepUntil}
 	switch step.Fault {
 	case "":
+		// The players of a timeline entry share one gateway, and a link fault aims at the one of a console machine.
+		if !slices.ContainsFunc(s.plan.Steps, func(step scenario.Step) bool { return step.Fault.IsLinkFault() }) {
+			p.gatewayIndex = index/len(s.consoles)/s.clients.count + s.clients.first
+		}
 		zipf := rand.NewZipf(random, s.plan.Scenario.Readers.ZipfExponent, 1, uint64(len(cameras)-1))
 		p.chooseCamera = func() scenario.Camera { return cameras[zipf.Uint64()] }
 	case scenario.IncidentPlayback:
@@ -144,7 +150,7 @@ func (s *shard) playClips(ctx context.Context, p player) {
 		sample := playbackSample{Camera: camera.ID, At: s.schedule.getElapsed()}
 		var err error
 		for attempt := 0; attempt == 0 || err != nil && attempt < playbackAttemptCount; attempt++ {
-			err = p.gateways.SendRequest(func(client *apiclient.Client) error {
+			err = p.gateways.SendRequestFrom(p.gatewayIndex, func(client *apiclient.Client) error {
 				// Neither the end of the step nor a clip that lies in a gap is a failure.
 				if err := s.playClip(ctx, client, p, camera, buffer, &sample); ctx.Err() == nil &&
 					apiclient.GetStatusCode(err) != http.StatusNotFound {

@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,7 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/lab/checker"
 )
 
-const runRecordVersion = 2
+const runRecordVersion = 3
 
 // runRecord is everything that a run observed. The report is a pure function of it. In a file and
 // between shards, records are CBOR compressed with gzip.
@@ -29,9 +31,16 @@ type runRecord struct {
 	Start       time.Time
 	StartupTime time.Duration
 	Truth       checker.Truth
-	shardResult
-	Processes    []processHistory
-	StepMeasures map[string]checker.Measures
+	// Share combines the evaluations of the other shards. It is nil without any.
+	Share        *checker.Share
+	Playbacks    []playbackSample
+	ClockOffsets []clockOffset
+	// Observations are the coordinator's own, and RemoteObservations those of the other shards if they were collected.
+	// Otherwise only Share describes those shards, and their cameras cannot be judged again with other faults.
+	Observations, RemoteObservations *checker.Observations
+	SimulatorDelays                  []simulatorDelay
+	Processes                        []processHistory
+	StepMeasures                     map[string]checker.Measures
 	// Errors are the reasons for which the run is invalid.
 	Errors []string
 }
@@ -104,4 +113,41 @@ func writeOutput(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(write(file), file.Close())
+}
+
+func (r *runRecord) evaluateRun() checker.Result {
+	shares := []*checker.Share{checker.EvaluateShare(&r.Truth, r.Observations)}
+	if r.Share != nil {
+		shares = append(shares, r.Share)
+	}
+	return checker.Conclude(&r.Truth, shares...)
+}
+
+// applyLaterFaults gives a loaded record the external faults of --load-run, and judges the other shards again.
+func (r *runRecord) applyLaterFaults(external map[string]externalFault) error {
+	previous := slices.Clone(r.Truth.Faults)
+	r.applyExternalFaults(external)
+	if r.RemoteObservations != nil {
+		r.Share = checker.EvaluateShare(&r.Truth, r.RemoteObservations)
+	} else if r.Share != nil && !reflect.DeepEqual(previous, r.Truth.Faults) {
+		return errors.New("--external changes a fault, but the saved run has only the shards' verdicts: " +
+			"repeat the run with --save-observations")
+	}
+	return nil
+}
+
+func (r *runRecord) addShardResults(results []shardResult) {
+	var shares []*checker.Share
+	for _, result := range results {
+		shares = append(shares, result.Share)
+		r.Playbacks, r.ClockOffsets = append(r.Playbacks, result.Playbacks...), append(r.ClockOffsets, result.ClockOffsets...)
+		if r.RemoteObservations == nil {
+			r.RemoteObservations = result.Observations
+		} else {
+			r.RemoteObservations.Merge(result.Observations)
+		}
+	}
+	if len(shares) > 0 {
+		r.Share = checker.MergeShares(shares...)
+	}
 }

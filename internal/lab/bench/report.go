@@ -43,8 +43,11 @@ type Report struct {
 	Attached       bool           `json:"attached"`
 	CPUCount       int            `json:"cpu_count"` // of the coordinator's machine
 	// Clocks lists the measured differences between the machines' clocks.
-	Clocks []ClockReport              `json:"clocks"`
-	Roles  map[cluster.Role]RoleUsage `json:"roles"`
+	Clocks   []ClockReport              `json:"clocks"`
+	Roles    map[cluster.Role]RoleUsage `json:"roles"`
+	Machines []MachineUsage             `json:"machines"`
+	// SimulatorDelays describes each simulator whose cameras were faulty for a time, because it fell behind.
+	SimulatorDelays []string `json:"simulator_delays,omitempty"`
 	checker.Result
 }
 
@@ -65,11 +68,6 @@ type ClockReport struct {
 // publishReport writes the output files and the summary, and returns the verdict.
 func (c *Command) publishReport(plan *scenario.Plan, record *runRecord) error {
 	saveError := writeOutput(c.SaveRun, func(file io.Writer) error { return encodeCompressed(file, record) })
-	external, err := c.parseExternalFaults(plan)
-	if err != nil {
-		return err
-	}
-	record.applyExternalFaults(external)
 	startedAt := time.Now()
 	report := buildReport(plan.Scenario, record, observerLatenessFactor*c.LatenessLimit)
 	c.logger.Info("run evaluated", "elapsed", time.Since(startedAt).Round(time.Millisecond))
@@ -108,13 +106,17 @@ func (c *Command) judgeReport(report *Report) error {
 func buildReport(s scenario.Scenario, record *runRecord, maxObserverDelay time.Duration) *Report {
 	run := checker.Interval{End: record.Truth.Duration}
 	report := &Report{
-		Version: reportVersion, Scenario: s.Name, InvalidReasons: record.Errors,
-		Scheduler: record.Scheduler, Seed: record.Seed, Start: record.Start.UTC(), Seconds: run.End.Seconds(),
+		Version: reportVersion, Scenario: s.Name,
+		InvalidReasons: slices.Concat(record.Errors, record.listUnconfirmedFaults()),
+		Scheduler:      record.Scheduler, Seed: record.Seed, Start: record.Start.UTC(), Seconds: run.End.Seconds(),
 		Attached: record.Attached, CPUCount: record.CPUCount, Roles: summarizeUsage(record.Processes, run),
-		Result: checker.Evaluate(&record.Truth, record.Observations), TargetsMet: true, Targets: []TargetResult{},
+		Machines: summarizeMachines(record.Processes),
+		Result:   record.evaluateRun(), TargetsMet: true, Targets: []TargetResult{},
 	}
 	report.checkObservers(maxObserverDelay)
+	report.checkSimulators(record)
 	report.checkMemory()
+	report.setPhaseLimits(s, record)
 	report.Valid = len(report.InvalidReasons) == 0
 	report.Passed = report.Valid && len(report.Violations) == 0
 	report.addRunMeasures(record)
@@ -131,7 +133,24 @@ func buildReport(s scenario.Scenario, record *runRecord, maxObserverDelay time.D
 	return report
 }
 
+// checkSimulators reports the simulators that fell behind, and makes the run invalid if that exempts too much of it.
+func (r *Report) checkSimulators(record *runRecord) {
+	for _, delay := range record.SimulatorDelays {
+		r.SimulatorDelays = append(r.SimulatorDelays, fmt.Sprintf("simulator %s fell behind by up to %v, at %.1f s", delay.URL,
+			delay.Length().Round(time.Millisecond), delay.Start.Seconds()))
+	}
+	if share := record.Truth.ComputeDelayedShare(); share > checker.MaxDelayedShare {
+		r.InvalidReasons = append(r.InvalidReasons, fmt.Sprintf(
+			"simulators that fell behind made %.2f%% of the camera-seconds faulty, and the limit is %g%%: "+
+				"give them more CPU or lower --cameras", 100*share, 100*checker.MaxDelayedShare))
+	}
+}
+
 func (r *Report) checkObservers(maxDelay time.Duration) {
+	if count := r.Checked.UnreadSegmentCount; count > 0 {
+		r.InvalidReasons = append(r.InvalidReasons, fmt.Sprintf(
+			"reads were too slow to verify %d segments before they expired: raise cluster.retention or add shards", count))
+	}
 	for _, shard := range r.Shards {
 		if delay := shard.ObserverDelay; delay.Max > checker.ConvertToMilliseconds(maxDelay) {
 			r.InvalidReasons = append(r.InvalidReasons, fmt.Sprintf(

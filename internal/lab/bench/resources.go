@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -39,9 +40,11 @@ type processHistory struct {
 }
 
 type processSample struct {
-	At                                        time.Duration
-	StartTime, CPUSeconds, CalibratedSeconds  float64
-	RSSBytes, GoroutineCount, DescriptorCount float64
+	At                                                                     time.Duration
+	StartTime, CPUSeconds, CalibratedSeconds                               float64
+	RSSBytes, GoroutineCount, DescriptorCount                              float64
+	RunQueueSeconds, CommitSeconds, CommitCount, SentBytes                 float64
+	HostBusySeconds, HostStolenSeconds, HostIOWaitSeconds, HostIdleSeconds float64
 }
 
 // RoleUsage is what the processes of one role used.
@@ -132,11 +135,22 @@ func fetchMetrics(ctx context.Context, client *http.Client, url string) (process
 		"process_start_time_seconds": &sample.StartTime, "process_cpu_seconds_total": &sample.CPUSeconds,
 		"faircam_calibrated_work_seconds_total": &sample.CalibratedSeconds, "process_resident_memory_bytes": &sample.RSSBytes,
 		"go_goroutines": &sample.GoroutineCount, "process_open_fds": &sample.DescriptorCount,
+		"faircam_run_queue_seconds_total": &sample.RunQueueSeconds, "process_network_transmit_bytes_total": &sample.SentBytes,
+		"faircam_disk_commit_seconds_total": &sample.CommitSeconds, "faircam_disk_commits_total": &sample.CommitCount,
+		`faircam_host_cpu_seconds_total{mode="busy"}`:   &sample.HostBusySeconds,
+		`faircam_host_cpu_seconds_total{mode="steal"}`:  &sample.HostStolenSeconds,
+		`faircam_host_cpu_seconds_total{mode="iowait"}`: &sample.HostIOWaitSeconds,
+		`faircam_host_cpu_seconds_total{mode="idle"}`:   &sample.HostIdleSeconds,
 	}
 	scanner := bufio.NewScanner(io.LimitReader(response.Body, maxMetricsSize))
 	for scanner.Scan() {
-		if name, value, _ := strings.Cut(scanner.Text(), " "); fields[name] != nil {
-			*fields[name], _ = strconv.ParseFloat(value, 64)
+		line := scanner.Text()
+		separator := strings.LastIndexByte(line, ' ')
+		series, text := line[:max(separator, 0)], line[separator+1:]
+		name, _, _ := strings.Cut(series, "{")
+		if field := cmp.Or(fields[series], fields[name]); field != nil {
+			value, _ := strconv.ParseFloat(text, 64)
+			*field += value
 		}
 	}
 	return sample, scanner.Err()

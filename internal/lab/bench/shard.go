@@ -82,15 +82,11 @@ type shard struct {
 
 // shardResult is what a shard sends to the coordinator.
 type shardResult struct {
-	Observations *checker.Observations
+	Share        *checker.Share
 	Playbacks    []playbackSample
 	ClockOffsets []clockOffset
-}
-
-func (r *shardResult) merge(other shardResult) {
-	r.Observations.Merge(other.Observations)
-	r.Playbacks = append(r.Playbacks, other.Playbacks...)
-	r.ClockOffsets = append(r.ClockOffsets, other.ClockOffsets...)
+	// Observations is nil unless the coordinator asked for them.
+	Observations *checker.Observations
 }
 
 func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times schedule, cameraIndexes [][]int) *shard {
@@ -112,6 +108,7 @@ func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times sched
 		config.MaxReadCount = maxReadsPerShard
 	}
 	config.ConsumerCount = len(clientShare.listIndexes(plan.Scenario.Readers.AlertConsumers))
+	config.HasRedundantConsumers = plan.Scenario.Readers.RedundantAlerts
 	config.HasRoamingConsumer, config.ListsAlerts = clientShare.first == 0, c.ShardIndex == 0
 	for _, step := range plan.Steps {
 		if step.Fault.TargetsNodes() && step.Fault.Category() != scenario.CategoryDetector && !step.Consoles {
@@ -123,10 +120,17 @@ func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times sched
 	return s
 }
 
+func canAffectGateways(step scenario.Step) bool {
+	return !slices.Contains([]scenario.Category{scenario.CategoryCamera, scenario.CategoryDisk, scenario.CategoryDetector},
+		step.Fault.Category())
+}
+
 func (s *shard) buildObserverConfig(cameras []scenario.Camera) checker.Config {
 	config := checker.Config{
 		Gateways: s.gateways, Start: s.schedule.start, ClusterStart: s.schedule.getClusterStart(),
 		Duration: s.plan.Scenario.Duration, Retention: s.plan.Scenario.Cluster.Retention, Logger: s.logger,
+		RunCameraCount:   len(s.plan.Cameras),
+		HasQuietGateways: s.plan.Scenario.Readers.Playbacks == 0 && !slices.ContainsFunc(s.plan.Steps, canAffectGateways),
 	}
 	for _, camera := range cameras {
 		config.Cameras = append(config.Cameras, checker.Camera{ID: camera.ID, VerifyFrame: func(data []byte) (uint64, error) {
@@ -140,12 +144,12 @@ func (s *shard) buildObserverConfig(cameras []scenario.Camera) checker.Config {
 	return config
 }
 
-func (s *shard) observeRun(ctx context.Context) (shardResult, error) {
+func (s *shard) observeRun(ctx context.Context) (*checker.Observations, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	s.startReaders(ctx, &readers)
 	observations, err := s.observer.Run(ctx)
 	cancel()
 	readers.Wait()
-	return shardResult{Observations: observations, Playbacks: s.playbacks}, err
+	return observations, err
 }

@@ -26,6 +26,7 @@ import (
 const (
 	camerasPerLocalSimulator = 1000
 	simulatorTimeout         = 30 * time.Second
+	simulatorSourcePrefix    = "simulator "
 	logPollInterval          = 5 * time.Second
 	// simulatorNice puts local simulators ahead of the cluster, since real cameras do not wait for its CPUs.
 	simulatorNice = -10
@@ -129,7 +130,7 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 		return "", fmt.Errorf("start %s: %w", name, err)
 	}
 	p.processes = append(p.processes, process)
-	// Without the privilege the simulator keeps its priority, and a run in which it is late is invalid.
+	// Without the privilege the simulator keeps its priority, and is more often late.
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, process.Process.Pid, simulatorNice)
 	var ready simulator.ReadyFile
 	if err := pollUntil(ctx, simulatorTimeout, 20*time.Millisecond, func() error {
@@ -170,7 +171,7 @@ func (p *simulatorPool) measureClocks(ctx context.Context) ([]clockOffset, error
 	offsets := make([]clockOffset, len(p.links))
 	return offsets, p.callAll(ctx, func(ctx context.Context, link *simulatorLink) error {
 		offset, errorBound, err := link.client.MeasureClockOffset(ctx)
-		measured := clockOffset{Source: "simulator " + link.url, Offset: offset, ErrorBound: errorBound}
+		measured := clockOffset{Source: simulatorSourcePrefix + link.url, Offset: offset, ErrorBound: errorBound}
 		offsets[slices.Index(p.links, link)], link.offset = measured, cmp.Or(link.offset, &measured)
 		return err
 	})
@@ -286,9 +287,10 @@ func (p *simulatorPool) followLogs(ctx context.Context, end time.Time) error {
 }
 
 // buildTruth returns the log of each admitted camera.
-func (p *simulatorPool) buildTruth(start time.Time) []checker.CameraTruth {
-	intrusions := map[string][]checker.Interval{}
+func (p *simulatorPool) buildTruth(start time.Time, duration time.Duration) []checker.CameraTruth {
+	intrusions, delays := map[string][]checker.Interval{}, map[*simulatorLink][]checker.Interval{}
 	for _, link := range p.links {
+		delays[link] = link.listDelays(start, duration)
 		for _, entry := range link.entries {
 			if entry.Type == simulator.EntryIntrusion {
 				interval := checker.Interval{
@@ -305,7 +307,7 @@ func (p *simulatorPool) buildTruth(start time.Time) []checker.CameraTruth {
 		truths = append(truths, checker.CameraTruth{
 			ID: camera.ID, Priority: camera.Class.Priority, Analyzed: !camera.Class.RecordOnly, CheckedFrom: camera.checkedFrom,
 			OriginSequence: originSequence, Origin: camera.link.convertToRunTime(frames.GetCaptureTime(originSequence), start),
-			FPS: frames.FPS, GOP: camera.Class.GOP, Intrusions: intrusions[camera.ID],
+			FPS: frames.FPS, GOP: camera.Class.GOP, Intrusions: intrusions[camera.ID], SimulatorDelays: delays[camera.link],
 			HasSingleSession: camera.Class.Behavior.SingleSession, LacksSenderReports: camera.Class.Behavior.NoSenderReports,
 		})
 	}
@@ -316,25 +318,32 @@ func (p *simulatorPool) listAdmitted() []*simulatedCamera {
 	return slices.DeleteFunc(slices.Clone(p.cameras), func(camera *simulatedCamera) bool { return !camera.isAdmitted })
 }
 
-// listLateness describes each simulator that fell behind during the run.
-func (p *simulatorPool) listLateness(start time.Time, duration time.Duration) []string {
-	var messages []string
-	for _, link := range p.links {
-		var worst checker.Interval
-		for _, entry := range link.entries {
-			late := checker.Interval{
-				Start: link.convertToRunTime(entry.Start, start), End: link.convertToRunTime(entry.End, start),
-			}
-			if entry.Type == simulator.EntryBehind && late.Overlaps(checker.Interval{End: duration}) &&
-				late.Length() > worst.Length() {
-				worst = late
-			}
-		}
-		if worst.Length() > 0 {
-			messages = append(messages,
-				fmt.Sprintf("simulator %s fell behind by %v at %.1f s: give it more CPU or lower --cameras",
-					link.url, worst.Length().Round(time.Millisecond), worst.Start.Seconds()))
+// simulatorDelay is an interval in which a simulator was behind its schedule.
+type simulatorDelay struct {
+	URL string
+	checker.Interval
+}
+
+// listDelays returns the simulator's delays that overlap the run, ordered by their starts.
+func (l *simulatorLink) listDelays(start time.Time, duration time.Duration) (delays []checker.Interval) {
+	for _, entry := range l.entries {
+		late := checker.Interval{Start: l.convertToRunTime(entry.Start, start), End: l.convertToRunTime(entry.End, start)}
+		if entry.Type == simulator.EntryBehind && late.Overlaps(checker.Interval{End: duration}) {
+			delays = append(delays, late)
 		}
 	}
-	return messages
+	slices.SortFunc(delays, func(a, b checker.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	return delays
+}
+
+// listWorstDelays returns the longest delay of each simulator that fell behind during the run.
+func (p *simulatorPool) listWorstDelays(start time.Time, duration time.Duration) (worst []simulatorDelay) {
+	for _, link := range p.links {
+		if delays := link.listDelays(start, duration); len(delays) > 0 {
+			worst = append(worst, simulatorDelay{link.url, slices.MaxFunc(delays, func(a, b checker.Interval) int {
+				return cmp.Compare(a.Length(), b.Length())
+			})})
+		}
+	}
+	return worst
 }

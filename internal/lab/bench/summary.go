@@ -32,6 +32,10 @@ func writeSummary(output io.Writer, r *Report) {
 	if r.Checked.LateSegmentCount > 0 {
 		fmt.Fprintf(table, "%d segments arrived too near their expiry for every check.\n", r.Checked.LateSegmentCount)
 	}
+	if len(r.SimulatorDelays) > 0 {
+		fmt.Fprintf(table, "%.2f%% of the camera-seconds were not judged:\n  %s\n", r.Measures["simulator_delay_percent"],
+			strings.Join(r.SimulatorDelays, "\n  "))
+	}
 	fmt.Fprintln(table, "\nhealthy cameras\tp50 ms\tp99 ms\tmax ms\tworst camera")
 	for _, measure := range latencyMeasures {
 		p := measure.getTotal(r)
@@ -39,6 +43,8 @@ func writeSummary(output io.Writer, r *Report) {
 			cmp.Or(p.WorstCamera, "none"), p.WorstSeconds)
 	}
 	writeFaults(table, r.Faults)
+	writePhases(table, r.Phases)
+	writeMachines(table, r.Machines)
 	writeShards(table, r.Shards)
 	writeRoles(table, r)
 	writeTargets(table, r.Targets)

@@ -14,17 +14,24 @@ import (
 const (
 	// gapVisibilityLimit is the time within which an open gap must be in the gap index.
 	gapVisibilityLimit = 5 * time.Second
-	maxAuditsPerSecond = 200
+	maxAuditsPerSecond = 40
+	maxAuditPeriod     = 20 * time.Second
 	usualRecordingLag  = 2 * time.Second
 	// expiryTolerance allows for a segment that straddles the retention horizon.
 	expiryTolerance = 2 * time.Second
 )
 
-// getAuditPeriod lengthens auditPeriod for a large share of cameras, as far as retention allows.
-// Every segment is still listed.
+// getAuditPeriod lengthens auditPeriod for a large run, as far as retention allows. Every segment is still listed
+// and read.
 func (o *Observer) getAuditPeriod() time.Duration {
-	return max(auditPeriod, min(time.Duration(len(o.config.Cameras))*time.Second/maxAuditsPerSecond, o.config.Retention/3,
-		MaxSettleTime/3))
+	return max(auditPeriod, min(time.Duration(o.config.RunCameraCount)*time.Second/maxAuditsPerSecond,
+		o.config.Retention/3, maxAuditPeriod))
+}
+
+// computeNextAudit returns to auditPeriod at the end of the run, which waits for each camera's last audit.
+func (w *cameraWatcher) computeNextAudit(now time.Duration) time.Duration {
+	final := w.observer.config.Duration + usualRecordingLag + time.Duration(w.phase*float64(auditPeriod))
+	return min(now+w.observer.getAuditPeriod(), max(now+auditPeriod, final))
 }
 
 // startAudit reports whether an audit is due, and from when it must list. The range starts with a
@@ -37,7 +44,7 @@ func (w *cameraWatcher) startAudit() (from time.Duration, due bool) {
 	if now < w.nextAudit {
 		return 0, false
 	}
-	w.nextAudit = now + w.observer.getAuditPeriod()
+	w.nextAudit = w.computeNextAudit(now)
 	from = w.auditedUntil - auditPeriod
 	for tracked := range w.pending {
 		if tracked.needsList {

@@ -53,7 +53,11 @@ func (o *Observer) streamAlerts(ctx context.Context, gateways *Gateways, gateway
 	options := apiclient.EventOptions{Types: []string{api.EventAlert}, LastEventID: cursor, OnConnect: func() {
 		consumer.Connections = append(consumer.Connections, Connection{Time: o.getElapsed(), GatewayURL: client.GetURL()})
 	}}
-	return client.StreamEvents(ctx, options, func(event apiclient.Event) error {
+	stream := client.StreamEvents
+	if o.config.HasRedundantConsumers && !consumer.Roaming {
+		stream, options.OnConnect = client.StreamAlerts, nil // Without connections, no fault of a gateway exempts it.
+	}
+	return stream(ctx, options, func(event apiclient.Event) error {
 		receivedAt := o.getElapsed()
 		alert, err := apiclient.DecodeEvent[api.Alert](event)
 		if err != nil {
@@ -96,6 +100,7 @@ func (o *Observer) addAlert(alert api.Alert, stored bool) {
 	defer o.mutex.Unlock()
 	o.result.Alerts[alert.ID] = Alert{
 		Camera: alert.Camera, CaptureTime: o.convertClusterTime(alert.CaptureTime), Stored: stored,
+		RaisedAt:  o.convertClusterTime(alert.RaisedAt),
 		SameAs:    slices.Concat(alert.SameAs, alert.PossiblySameAs),
 		TimeError: time.Duration(alert.TimeErrorMillis) * time.Millisecond,
 	}.merge(o.result.Alerts[alert.ID])

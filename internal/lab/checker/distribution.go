@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/fxamacker/cbor/v2"
 )
 
 const (
@@ -31,6 +32,10 @@ type Distribution struct {
 	worstTime   time.Duration
 }
 
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, int64(histogramMaxValue/histogramUnit), 2)
+}
+
 // AddSample records that camera had value at the given time.
 func (d *Distribution) AddSample(camera string, at, value time.Duration) {
 	d.updateMax(camera, at, value)
@@ -39,7 +44,7 @@ func (d *Distribution) AddSample(camera string, at, value time.Duration) {
 
 func (d *Distribution) updateMax(camera string, at, value time.Duration) {
 	if d.histogram == nil {
-		d.histogram = hdrhistogram.New(1, int64(histogramMaxValue/histogramUnit), 2)
+		d.histogram = newHistogram()
 	}
 	if value > d.max {
 		d.max, d.worstCamera, d.worstTime = value, camera, at
@@ -53,17 +58,57 @@ func (d *Distribution) merge(other *Distribution) {
 	}
 }
 
+// encodedDistribution is a Distribution in a Share's CBOR.
+type encodedDistribution struct {
+	_ struct{} `cbor:",toarray"`
+	// Counts lacks the empty buckets at the end.
+	Counts         []int64
+	Max, WorstTime time.Duration
+	WorstCamera    string
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (d *Distribution) MarshalCBOR() ([]byte, error) {
+	encoded := encodedDistribution{Max: d.max, WorstTime: d.worstTime, WorstCamera: d.worstCamera}
+	if d.histogram != nil {
+		encoded.Counts = d.histogram.Export().Counts
+		for len(encoded.Counts) > 0 && encoded.Counts[len(encoded.Counts)-1] == 0 {
+			encoded.Counts = encoded.Counts[:len(encoded.Counts)-1]
+		}
+	}
+	return cbor.Marshal(encoded)
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (d *Distribution) UnmarshalCBOR(data []byte) error {
+	var encoded encodedDistribution
+	err := cbor.Unmarshal(data, &encoded)
+	*d = Distribution{max: encoded.Max, worstTime: encoded.WorstTime, worstCamera: encoded.WorstCamera}
+	if len(encoded.Counts) > 0 {
+		snapshot := newHistogram().Export()
+		copy(snapshot.Counts, encoded.Counts)
+		d.histogram = hdrhistogram.Import(snapshot)
+	}
+	return err
+}
+
+func (d *Distribution) getPercentile(percent float64) float64 {
+	return ConvertToMilliseconds(min(time.Duration(d.histogram.ValueAtPercentile(percent))*histogramUnit, d.max))
+}
+
+// GetQuantile returns the least of sorted, which is not empty, that is at least as large as share of its values.
+func GetQuantile[T any](sorted []T, share float64) T {
+	return sorted[int(math.Ceil(share*float64(len(sorted))))-1]
+}
+
 // GetPercentiles summarizes the samples.
 func (d *Distribution) GetPercentiles() Percentiles {
 	if d.histogram == nil {
 		return Percentiles{}
 	}
-	getPercentile := func(percent float64) float64 {
-		return ConvertToMilliseconds(min(time.Duration(d.histogram.ValueAtPercentile(percent))*histogramUnit, d.max))
-	}
 	return Percentiles{
-		P50: getPercentile(50), P99: getPercentile(99), Max: ConvertToMilliseconds(d.max), Count: d.histogram.TotalCount(),
-		WorstCamera: d.worstCamera, WorstSeconds: float64(d.worstTime.Milliseconds()) / 1000,
+		P50: d.getPercentile(50), P99: d.getPercentile(99), Max: ConvertToMilliseconds(d.max),
+		Count: d.histogram.TotalCount(), WorstCamera: d.worstCamera, WorstSeconds: float64(d.worstTime.Milliseconds()) / 1000,
 	}
 }
 

@@ -1,9 +1,7 @@
 package checker
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -36,6 +34,7 @@ type Result struct {
 	// Faults has one item for each of Truth.Faults, in the same order.
 	Faults []FaultResult `json:"faults"`
 	Shards []ShardResult `json:"shards"`
+	Phases []Phase       `json:"phases"`
 	Series []Point       `json:"series"`
 }
 
@@ -59,23 +58,23 @@ type Point struct {
 	AnalyzedFrameCount int         `json:"analyzed_frames"` // of all cameras
 }
 
-// evaluation is the state of one call of Evaluate.
+// evaluation is the state of one call of EvaluateShare or Conclude.
 type evaluation struct {
+	tally
 	truth        *Truth
 	observations *Observations
 	run          Interval
 	cameras      map[string]*cameraEvaluation
-	violations   []Violation
 
+	// The following series and distributions are part of the tally.
 	onsetToAlert, sampleToAlert timeSeries
 	recordingLag, frameAge      timeSeries
-	timestampError              Distribution
+	timestampError              *Distribution
 	resumeTimes, failoverGaps   map[*Fault]*Distribution
 	// These have the samples of the cameras that are healthy for the whole run.
-	alwaysHealthy struct{ onsetToAlert, recordingLag, frameAge Distribution }
-	// counts holds the totals of each counted measure, by second.
-	counts map[string][]int
-	shards map[int]*shardEvaluation
+	alwaysHealthy struct{ onsetToAlert, recordingLag, frameAge *Distribution }
+	shards        map[int]*shardEvaluation
+
 	// checkedCounterCount is the number of cameras whose frame counters were checked.
 	checkedCounterCount int
 }
@@ -94,46 +93,59 @@ func (c *cameraEvaluation) addIfAlwaysHealthy(distribution *Distribution, at, va
 
 // Names of the counted measures.
 const (
-	measureLostFrames       = "lost_frames"
-	measureUnrecordedFrames = "unrecorded_frames"
-	measureIntrusions       = "intrusions"
-	measureMissedIntrusions = "missed_intrusions"
-	measureDuplicateAlerts  = "duplicate_alerts"
-	measureStaleAlerts      = "stale_alerts"
+	measureLostFrames          = "lost_frames"
+	measureUnrecordedFrames    = "unrecorded_frames"
+	measureIntrusions          = "intrusions"
+	measureMissedIntrusions    = "missed_intrusions"
+	measureDuplicateAlerts     = "duplicate_alerts"
+	measureStaleAlerts         = "stale_alerts"
+	measureMoves               = "moves"
+	measureMovesWithoutFailure = "moves_without_failure"
 )
 
-// Evaluate compares observations with truth.
-func Evaluate(truth *Truth, observations *Observations) Result {
-	e := newEvaluation(truth, observations)
-	for _, violation := range observations.Violations {
-		e.addViolation(violation)
+func (e *evaluation) evaluateCamera(camera *cameraEvaluation) {
+	e.evaluateRecording(camera)
+	e.evaluateFrameAge(camera)
+	e.countMoves(camera)
+	e.measureSegmentPhases(camera)
+	for index := range e.truth.Faults {
+		if fault := &e.truth.Faults[index]; fault.isSlowdown() {
+			e.measureSlowMachine(camera, index)
+		} else if fault.isMachineFailure() {
+			e.measureFailover(camera, index)
+		}
 	}
-	for _, camera := range truth.Cameras {
-		e.evaluateRecording(e.cameras[camera.ID])
-		e.evaluateFrameAge(e.cameras[camera.ID])
-		e.evaluateFrameCounts(e.cameras[camera.ID])
-	}
-	e.evaluateAlerts()
-	return e.buildResult()
 }
 
 func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 	secondCount := (truth.Duration + time.Second - 1) / time.Second
 	e := &evaluation{
-		truth: truth, observations: observations, run: Interval{0, truth.Duration},
-		cameras: map[string]*cameraEvaluation{}, counts: map[string][]int{}, shards: map[int]*shardEvaluation{},
-		onsetToAlert: make(timeSeries, secondCount), sampleToAlert: make(timeSeries, secondCount),
-		recordingLag: make(timeSeries, secondCount), frameAge: make(timeSeries, secondCount),
+		tally: newTally(), truth: truth, observations: observations, run: Interval{0, truth.Duration},
+		cameras: map[string]*cameraEvaluation{}, shards: map[int]*shardEvaluation{},
 		resumeTimes: map[*Fault]*Distribution{}, failoverGaps: map[*Fault]*Distribution{},
+	}
+	for name, series := range map[string]*timeSeries{
+		"onset_to_alert": &e.onsetToAlert, "sample_to_alert": &e.sampleToAlert, "recording_lag": &e.recordingLag,
+		"frame_age": &e.frameAge,
+	} {
+		*series = make(timeSeries, secondCount)
+		e.Series[name] = *series
+	}
+	for name, distribution := range map[string]**Distribution{
+		"timestamp_error": &e.timestampError, "always_healthy.onset_to_alert": &e.alwaysHealthy.onsetToAlert,
+		"always_healthy.recording_lag": &e.alwaysHealthy.recordingLag, "always_healthy.frame_age": &e.alwaysHealthy.frameAge,
+	} {
+		*distribution = e.getDistribution(distributionKey{Name: name})
 	}
 	for _, name := range []string{
 		measureLostFrames, measureUnrecordedFrames, measureIntrusions, measureMissedIntrusions, measureDuplicateAlerts,
-		measureStaleAlerts,
+		measureStaleAlerts, measureMoves, measureMovesWithoutFailure,
 	} {
-		e.counts[name] = make([]int, secondCount)
+		e.Counts[name] = make([]int, secondCount)
 	}
 	for index := range truth.Faults {
-		e.resumeTimes[&truth.Faults[index]], e.failoverGaps[&truth.Faults[index]] = &Distribution{}, &Distribution{}
+		e.resumeTimes[&truth.Faults[index]] = e.getDistribution(distributionKey{Name: "resume", Index: index})
+		e.failoverGaps[&truth.Faults[index]] = e.getDistribution(distributionKey{Name: "failover_gap", Index: index})
 	}
 	observed := map[string]CameraObservation{}
 	for _, camera := range observations.Cameras {
@@ -158,12 +170,13 @@ func (e *evaluation) addViolation(violation Violation) {
 			return
 		}
 	}
-	e.violations = append(e.violations, violation)
+	e.Violations = append(e.Violations, violation)
+	e.ViolationCounts[violation.Kind]++
 }
 
 func (e *evaluation) addCount(measure string, at time.Duration) {
 	if e.run.Contains(at) {
-		e.counts[measure][at/time.Second]++
+		e.Counts[measure][at/time.Second]++
 	}
 }
 
@@ -178,7 +191,7 @@ func (e *evaluation) evaluateFrameAge(camera *cameraEvaluation) {
 		if !camera.exemptions.covers(scopeAnalysis, at) {
 			e.frameAge.addSample(camera.ID, at, age)
 			e.getShard(camera.observed.ShardIndex).frameAge.AddSample(camera.ID, at, age)
-			camera.addIfAlwaysHealthy(&e.alwaysHealthy.frameAge, at, age)
+			camera.addIfAlwaysHealthy(e.alwaysHealthy.frameAge, at, age)
 			excess.addSample(at, age)
 		}
 	}
@@ -215,17 +228,14 @@ func (t *excessTracker) flushViolation() {
 
 func (e *evaluation) buildResult() Result {
 	result := Result{
-		Violations: []Violation{}, ViolationCounts: map[Kind]int{}, CameraCount: len(e.truth.Cameras),
+		Violations: []Violation{}, ViolationCounts: e.ViolationCounts, CameraCount: len(e.truth.Cameras),
 		OnsetToAlert: e.onsetToAlert.getPercentiles(e.run), RecordingLag: e.recordingLag.getPercentiles(e.run),
 		FrameAge: e.frameAge.getPercentiles(e.run), Checked: e.observations.Counters,
 		Measures: e.measureRun(), Faults: []FaultResult{}, Series: e.buildSeries(), Shards: e.buildShardResults(),
+		Phases: e.buildPhases(),
 	}
-	slices.SortStableFunc(e.violations, func(a, b Violation) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	for _, violation := range e.violations {
-		result.ViolationCounts[violation.Kind]++
-		if result.ViolationCounts[violation.Kind] > maxReportedPerKind {
-			continue
-		}
+	e.trimViolations()
+	for _, violation := range e.Violations {
 		for _, fault := range e.truth.Faults {
 			if (Interval{fault.Start - failoverMargin, fault.End + FaultTail}).Contains(violation.getTime()) {
 				violation.Faults = append(violation.Faults, fault.Name)
@@ -234,7 +244,7 @@ func (e *evaluation) buildResult() Result {
 		result.Violations = append(result.Violations, violation)
 	}
 	for index := range e.truth.Faults {
-		result.Faults = append(result.Faults, e.measureFault(&e.truth.Faults[index]))
+		result.Faults = append(result.Faults, e.measureFault(index))
 	}
 	return result
 }

@@ -85,14 +85,19 @@ func (e *evaluation) evaluateRecording(camera *cameraEvaluation) {
 	}
 }
 
+func (s Segment) getEpoch() int {
+	prefix, _, _ := strings.Cut(s.ID, "-")
+	epoch, _ := strconv.Atoi(prefix)
+	return epoch
+}
+
 // findEpochBoundaries reports for each segment whether its start lies between two epochs that are not
 // imports. An import is an epoch that a lower-numbered one follows.
 func findEpochBoundaries(segments []Segment) []bool {
 	isBetweenEpochs := make([]bool, len(segments))
 	nextEpoch, nextIndex := math.MaxInt, len(segments)-1
 	for index := len(segments) - 1; index >= 0; index-- {
-		prefix, _, _ := strings.Cut(segments[index].ID, "-")
-		epoch, _ := strconv.Atoi(prefix)
+		epoch := segments[index].getEpoch()
 		if epoch > nextEpoch {
 			continue
 		}
@@ -148,7 +153,7 @@ func (e *evaluation) addLagSample(camera *cameraEvaluation, captureTime time.Dur
 		e.recordingLag.addSample(camera.ID, captureTime, segment.AcknowledgedAt-captureTime)
 		e.getShard(camera.observed.ShardIndex).recordingLag.AddSample(camera.ID, captureTime,
 			segment.AcknowledgedAt-captureTime)
-		camera.addIfAlwaysHealthy(&e.alwaysHealthy.recordingLag, captureTime, segment.AcknowledgedAt-captureTime)
+		camera.addIfAlwaysHealthy(e.alwaysHealthy.recordingLag, captureTime, segment.AcknowledgedAt-captureTime)
 		excess.addSample(captureTime, segment.AcknowledgedAt-captureTime)
 	}
 }
@@ -177,10 +182,10 @@ func (e *evaluation) evaluateHole(camera *cameraEvaluation, h hole) {
 	for _, exempt := range camera.exemptions {
 		own, isCameraFault := exempt.fault.Cameras[camera.ID]
 		switch {
-		case exempt.scope&scopeLoss == 0 || !exempt.Overlaps(missing):
+		case exempt.scope&scopeLoss == 0 || !exempt.Overlaps(missing) || e.resumeTimes[exempt.fault] == nil:
 		case isCameraFault && missing.Start <= own.End:
 			e.resumeTimes[exempt.fault].AddSample(camera.ID, own.End, missing.End-own.End)
-		case !isCameraFault && !camera.hasOwnFault(missing) && e.failoverGaps[exempt.fault] != nil:
+		case !isCameraFault && !camera.hasOwnFault(missing):
 			e.failoverGaps[exempt.fault].AddSample(camera.ID, missing.Start, missing.Length())
 		}
 	}

@@ -278,7 +278,7 @@ func TestHealthFollowsFromInjectedFaults(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			r := newTestRun()
 			test.editRun(r)
-			result := Evaluate(&r.Truth, &r.observations)
+			result := evaluateBothWays(t, &r.Truth, &r.observations)
 			assert.ElementsMatch(t, test.expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%+v", result.Violations)
 		})
 	}

@@ -50,7 +50,12 @@ func (g *Gateways) Close() {
 
 // SendRequest calls request once with the preferred gateway and notes a failure.
 func (g *Gateways) SendRequest(request func(*apiclient.Client) error) error {
-	index := g.selectGateway()
+	return g.SendRequestFrom(0, request)
+}
+
+// SendRequestFrom is SendRequest with the order of preference rotated to start at firstIndex, modulo the gateway count.
+func (g *Gateways) SendRequestFrom(firstIndex int, request func(*apiclient.Client) error) error {
+	index := g.selectGateway(firstIndex)
 	err := request(g.clients[index])
 	if err != nil {
 		g.failedAt[index].Store(time.Now().UnixNano())
@@ -59,9 +64,10 @@ func (g *Gateways) SendRequest(request func(*apiclient.Client) error) error {
 }
 
 // selectGateway returns the first gateway without a recent failure, or else the least recent to fail.
-func (g *Gateways) selectGateway() int {
+func (g *Gateways) selectGateway(firstIndex int) int {
 	threshold, best := time.Now().Add(-requestTimeout).UnixNano(), 0
-	for index := range g.failedAt {
+	for offset := range g.failedAt {
+		index := (firstIndex + offset) % len(g.failedAt)
 		if failedAt := g.failedAt[index].Load(); failedAt < threshold {
 			return index
 		} else if failedAt < g.failedAt[best].Load() {

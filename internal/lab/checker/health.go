@@ -14,6 +14,8 @@ type Truth struct {
 	Duration time.Duration
 	Cameras  []CameraTruth
 	Faults   []Fault
+	// Machines has the machine of each node, by name.
+	Machines map[string]string
 }
 
 // CameraTruth is the simulator's log of one camera.
@@ -33,6 +35,8 @@ type CameraTruth struct {
 	FPS            int
 	GOP            time.Duration
 	Intrusions     []Interval // in order
+	// SimulatorDelays are the intervals, ordered by Start, in which the camera's simulator was behind its schedule.
+	SimulatorDelays []Interval
 }
 
 func (c *CameraTruth) getCaptureTime(sequence uint64) time.Duration {
@@ -171,6 +175,12 @@ func listExemptions(faults []Fault, camera *CameraTruth, periods []ReportingPeri
 			Interval: Interval{0, camera.CheckedFrom}, scope: scopeLag | scopeAnalysis, fault: &Fault{},
 		})
 	}
+	for _, faulty := range camera.listDelayedIntervals() {
+		list = append(list, exemption{
+			Interval: faulty, scope: scopeUnhealthy, causes: cameraFaultCauses[scenario.Backlog],
+			fault: &Fault{Type: scenario.Backlog, Cameras: map[string]Interval{camera.ID: faulty}},
+		})
+	}
 	for index := 1; camera.HasSingleSession && index < len(periods); index++ {
 		// The reporting period of a lost trial lies within the owner's.
 		previous := slices.MaxFunc(periods[:index], func(a, b ReportingPeriod) int { return cmp.Compare(a.End, b.End) })
@@ -227,9 +237,7 @@ func (f *Fault) isMachineFailure() bool {
 func (f *Fault) hitsOwner(camera string, periods []ReportingPeriod) bool {
 	before := Interval{f.Start - f.Tolerance - reportingTimeout, f.Start + f.Tolerance}
 	return f.OwnedCameras[camera] || slices.ContainsFunc(periods, func(period ReportingPeriod) bool {
-		return period.Overlaps(before) && slices.ContainsFunc(f.Nodes, func(node Node) bool {
-			return node.Name == period.Node
-		})
+		return period.Overlaps(before) && f.hasNode(period.Node)
 	})
 }
 

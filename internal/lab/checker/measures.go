@@ -24,7 +24,7 @@ func (e *evaluation) measureWindow(window Interval) Measures {
 	measures.AddPercentiles("sample_to_alert_ms", e.sampleToAlert.getPercentiles(window))
 	measures.AddPercentiles("recording_lag_ms", e.recordingLag.getPercentiles(window))
 	measures.AddPercentiles("frame_age_ms", e.frameAge.getPercentiles(window))
-	for name, counts := range e.counts {
+	for name, counts := range e.Counts {
 		total, _ := sumSeconds(counts, Interval{window.Start.Truncate(time.Second), window.End + time.Second - 1})
 		measures[name] = total
 	}
@@ -44,19 +44,21 @@ func (e *evaluation) measureRun() Measures {
 	measures.AddPercentiles("always_healthy.onset_to_alert_ms", e.alwaysHealthy.onsetToAlert.GetPercentiles())
 	measures.AddPercentiles("always_healthy.recording_lag_ms", e.alwaysHealthy.recordingLag.GetPercentiles())
 	measures.AddPercentiles("always_healthy.frame_age_ms", e.alwaysHealthy.frameAge.GetPercentiles())
+	measures["simulator_delay_percent"] = 100 * e.truth.ComputeDelayedShare()
 	measures["cameras_with_checked_counters"] = float64(e.checkedCounterCount)
 	e.measureSampling(measures, e.run)
 	return measures
 }
 
-func (e *evaluation) measureFault(fault *Fault) FaultResult {
+func (e *evaluation) measureFault(index int) FaultResult {
+	fault := &e.truth.Faults[index]
 	measures := e.measureWindow(Interval{fault.Start - fault.Tolerance, fault.End + fault.Tolerance + FaultTail})
 	measures.AddPercentiles("resume_ms", e.resumeTimes[fault].GetPercentiles())
 	if fault.countMachines(cluster.RoleCapture) > 0 {
 		measures["failover_gap_ms.max"] = e.failoverGaps[fault].GetPercentiles().Max
 	}
-	if fault.isSlowdown() {
-		e.measureSlowMachine(measures, fault)
+	for _, name := range []string{earlierLagName, laterLagName, PhaseFailoverAcknowledgement, PhaseFailoverBacklog} {
+		measures.AddPercentiles(name+"_ms", e.getDistribution(distributionKey{Name: name, Index: index}).GetPercentiles())
 	}
 	e.measureSampling(measures, Interval{fault.Start + samplingSettleTime, fault.End})
 	if delay, _, found := measureRecovery(e.countAnalyzedFrames(), fault.Interval, samplingRecoveryShare); found {

@@ -1,16 +1,18 @@
 // Package checker decides whether a run kept the five promises, from the public API and the
 // simulator's log alone.
 //
-// It has two halves. An Observer runs during the scenario: it reads every segment as it is
-// acknowledged, verifies every frame and keeps a summary but no video. It knows nothing about faults,
-// so observers on many machines can each take a share of the cameras. Evaluate is a pure function
-// that compares the merged observations with the simulator's log and the faults that were injected.
+// It has two halves. An Observer runs during the scenario: it reads every acknowledged
+// segment, verifies every frame and keeps a summary but no video. It knows nothing about faults,
+// so observers on many machines can each take a share of the cameras. The evaluation is a pure function
+// of the observations, the simulator's log and the faults that were injected. Each observer's machine runs
+// EvaluateShare, and Conclude combines the results.
 //
 // Every time in this package is a duration since the start of the run.
 package checker
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,6 +51,8 @@ type Observations struct {
 	Alerts map[string]Alert
 	// MachineSegmentCounts counts the acknowledged segments on each machine, by second.
 	MachineSegmentCounts map[string][]int
+	// NodeFailures has the times at which each node was reported as down, by name.
+	NodeFailures map[string][]time.Duration
 	// Violations are those that need no knowledge of the simulator's log.
 	Violations []Violation
 	Counters   Counters
@@ -89,6 +93,8 @@ type Segment struct {
 	ID string
 	// AcknowledgedAt is when the observer first learned of the segment.
 	AcknowledgedAt time.Duration
+	// StoredAt is the acknowledged_at of the segment's event, or zero without one.
+	StoredAt time.Duration
 	// FrameCount is the number of verified frames. It is zero when the segment was never read.
 	FrameCount                  int
 	FirstSequence, LastSequence uint64
@@ -114,6 +120,7 @@ type ReportingPeriod struct {
 type Alert struct {
 	Camera      string
 	CaptureTime time.Duration
+	RaisedAt    time.Duration
 	TimeError   time.Duration // zero if the alert states none
 	Stored      bool          // GET /alerts returned it
 	SameAs      []string      // with possibly_same_as
@@ -154,12 +161,21 @@ type Delivery struct {
 	Stale      bool
 }
 
+func newObservations() *Observations {
+	return &Observations{
+		Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}, FrameCounts: map[string][]FrameCount{},
+		NodeFailures: map[string][]time.Duration{},
+	}
+}
+
 // Merge adds the observations of another share of the cameras.
 func (o *Observations) Merge(other *Observations) {
 	o.Cameras = append(o.Cameras, other.Cameras...)
 	o.Consumers = append(o.Consumers, other.Consumers...)
 	o.Shards = append(o.Shards, other.Shards...)
 	o.Violations = append(o.Violations, other.Violations...)
+	maps.Copy(o.FrameCounts, other.FrameCounts) // Only one observer has these two.
+	maps.Copy(o.NodeFailures, other.NodeFailures)
 	for id, alert := range other.Alerts {
 		o.Alerts[id] = alert.merge(o.Alerts[id])
 	}

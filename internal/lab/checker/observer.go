@@ -53,13 +53,20 @@ type Config struct {
 	Start, ClusterStart time.Time
 	Duration            time.Duration
 	Retention           time.Duration
+	// RunCameraCount is the number of cameras of all observers, which lengthens the time between a camera's audits.
+	RunCameraCount int
+	// HasQuietGateways is true when nothing in the run stops or loads a gateway. Live events then come from only one.
+	HasQuietGateways bool
 	// ConsumerCount clients follow the alerts of the whole cluster. They are spread over Consoles, which
 	// holds the gateways as each console machine reaches them. The default is Gateways alone.
 	Consoles      []*Gateways
 	ConsumerCount int
+	// HasRedundantConsumers makes those clients use apiclient.Client.StreamAlerts.
+	HasRedundantConsumers bool
 	// HasRoamingConsumer adds a client that keeps disconnecting and resuming on another gateway.
 	HasRoamingConsumer bool
-	// ListsAlerts makes this observer query the stored alerts and the frame counts. One observer of a run must do so.
+	// ListsAlerts makes this observer query the stored alerts, the frame counts and the failures of nodes. One observer of
+	// a run must do so.
 	ListsAlerts bool
 	// RecheckTimes are the times, in ascending order, at which stored segments are verified again.
 	RecheckTimes []time.Duration
@@ -101,9 +108,7 @@ func NewObserver(config Config) *Observer {
 		config: config, watchers: map[string]*cameraWatcher{},
 		readBuffers: make(chan []byte, readCount), retryLog: rate.Sometimes{Interval: time.Second},
 		auditSlots: make(chan struct{}, maxConcurrentAudits), probeSlots: make(chan struct{}, maxConcurrentProbes),
-		result: Observations{
-			Alerts: map[string]Alert{}, MachineSegmentCounts: map[string][]int{}, FrameCounts: map[string][]FrameCount{},
-		},
+		result: *newObservations(),
 	}
 	for range readCount {
 		o.readBuffers <- nil
@@ -129,6 +134,9 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 	}
 	startTask(o.measureTimerDelay)
 	clients := o.config.Gateways.clients
+	if o.config.HasQuietGateways {
+		clients = clients[:1]
+	}
 	// An observer without cameras follows no live events: an empty filter would select every camera.
 	for _, client := range clients[:min(liveGatewayCount, len(clients), liveGatewayCount*len(o.watchers))] {
 		startTask(func(ctx context.Context) error { return o.followLiveEvents(ctx, client) })
@@ -145,6 +153,7 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 	}
 	var finiteTasks sync.WaitGroup
 	if o.config.ListsAlerts {
+		startTask(o.followNodeFailures)
 		finiteTasks.Go(func() { o.listStoredAlerts(groupContext) })
 		finiteTasks.Go(func() { o.listFrameCounts(groupContext) })
 	}
@@ -193,6 +202,21 @@ func (o *Observer) followLiveEvents(ctx context.Context, client *apiclient.Clien
 			return o.handleAnalysisEvent(event, o.getElapsed())
 		}
 		return o.handleSegmentEvent(event, o.getElapsed())
+	})
+}
+
+func (o *Observer) followNodeFailures(ctx context.Context) error {
+	client, err := o.config.Gateways.NewFailoverClient(0)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	return client.StreamEvents(ctx, apiclient.EventOptions{Types: []string{api.EventHealth}}, func(event apiclient.Event) error {
+		health, err := apiclient.DecodeEvent[api.Health](event)
+		if health.Kind == "node_down" && !health.Healthy {
+			o.result.NodeFailures[health.Node] = append(o.result.NodeFailures[health.Node], o.getElapsed())
+		}
+		return err
 	})
 }
 

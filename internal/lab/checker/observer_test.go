@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"archive/tar"
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
@@ -53,9 +54,10 @@ func verifyFrame(data []byte) (uint64, error) {
 
 type mockSegment struct {
 	api.Segment
-	body        []byte
-	isAnnounced bool
-	isListed    bool
+	body               []byte
+	isAnnounced        bool
+	isListed           bool
+	isOmittedFromRange bool
 }
 
 // mockGateway serves a 4 s run of one camera with one intrusion, through the public API.
@@ -69,6 +71,9 @@ type mockGateway struct {
 	// imported is first listed when, after the end of the run, the gap index is requested.
 	imported   *mockSegment
 	isImported atomic.Bool
+	// breaksRanges closes the connection after the first segment of each range.
+	breaksRanges    bool
+	singleReadCount atomic.Int64
 }
 
 func newMockGateway() *mockGateway {
@@ -126,19 +131,43 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 			}
 		}
 		_ = encoder.Encode(page)
+	case cameraPath + "/segments.tar":
+		g.writeArchive(writer, request)
 	default:
-		index := slices.IndexFunc(g.segments, func(s *mockSegment) bool {
+		g.singleReadCount.Add(1)
+		body := g.getBody(slices.IndexFunc(g.segments, func(s *mockSegment) bool {
 			return request.URL.Path == cameraPath+"/segments/"+s.ID
-		})
-		body := g.segments[index].body
-		if g.replacedBody != nil && time.Since(g.start) > 3*time.Second && index < 3 {
-			body = g.replacedBody
-		}
+		}))
 		if body == nil {
 			writer.WriteHeader(http.StatusNotFound)
 		}
 		_, _ = writer.Write(body)
 	}
+}
+
+func (g *mockGateway) getBody(index int) []byte {
+	if g.replacedBody != nil && time.Since(g.start) > 3*time.Second && index < 3 {
+		return g.replacedBody
+	}
+	return g.segments[index].body
+}
+
+func (g *mockGateway) writeArchive(writer http.ResponseWriter, request *http.Request) {
+	start, _ := time.Parse(time.RFC3339, request.URL.Query().Get("start"))
+	end, _ := time.Parse(time.RFC3339, request.URL.Query().Get("end"))
+	archive := tar.NewWriter(writer)
+	for index, stored := range g.segments {
+		if body := g.getBody(index); body != nil && !stored.isOmittedFromRange && stored.End.After(start) &&
+			stored.Start.Before(end) {
+			_ = archive.WriteHeader(&tar.Header{Name: stored.ID, Size: int64(len(body))})
+			_, _ = archive.Write(body)
+			if g.breaksRanges {
+				writer.(http.Flusher).Flush()
+				panic(http.ErrAbortHandler)
+			}
+		}
+	}
+	_ = archive.Close()
 }
 
 func (g *mockGateway) streamEvents(writer http.ResponseWriter, request *http.Request) {
@@ -193,7 +222,7 @@ func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return Evaluate(truth, observations), nil
+	return evaluateBothWays(t, truth, observations), nil
 }
 
 // TestCheckerDetectsDefects gives the whole checker an API with one defect at a time. Index 2 of
@@ -210,6 +239,8 @@ func TestCheckerDetectsDefects(t *testing.T) {
 			g.imported, g.segments[4].isAnnounced = g.segments[4], false
 		}, nil},
 		{"acknowledged segment is unreadable", func(g *mockGateway) { g.segments[2].body = nil }, []Kind{SegmentLost}},
+		{"range omits a segment", func(g *mockGateway) { g.segments[2].isOmittedFromRange = true }, []Kind{SegmentLost}},
+		{"every range breaks", func(g *mockGateway) { g.breaksRanges = true }, nil},
 		{"acknowledged segment is not listed", func(g *mockGateway) { g.segments[2].isListed = false }, []Kind{SegmentLost}},
 		{"byte changed on disk", func(g *mockGateway) {
 			g.segments[2].body[50] ^= 1

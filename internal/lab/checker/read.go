@@ -3,33 +3,96 @@ package checker
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
+// maxRangeSize bounds the bytes of one request, so that it fits in requestTimeout.
+const maxRangeSize = 4 << 20
+
+// takeRange splits off the first segments of unread, which is in order, that one request can read. They are contiguous,
+// and all on their first read or all on a later one. The last of unread is read by its ID, which also tests that route.
+func takeRange(unread []*trackedSegment) (taken, rest []*trackedSegment) {
+	length, size := 1, unread[0].size
+	for ; length < len(unread)-1; length++ {
+		previous, next := unread[length-1], unread[length]
+		if size += next.size; size > maxRangeSize || next.Start != previous.End || next.isReread() != previous.isReread() {
+			break
+		}
+	}
+	return unread[:length], unread[length:]
+}
+
+func (s *trackedSegment) isReread() bool { return s.FrameCount > 0 }
+
+// acquireReadBuffer waits for a read slot. The caller passes the buffer, which it may have grown, to release.
+func (o *Observer) acquireReadBuffer(isReread bool) (buffer []byte, release func([]byte)) {
+	if isReread {
+		o.rereadSlots <- struct{}{}
+	}
+	return <-o.readBuffers, func(buffer []byte) {
+		o.readBuffers <- buffer
+		if isReread {
+			<-o.rereadSlots
+		}
+	}
+}
+
+// readRange verifies segments with one request, and returns those that must be read by their IDs instead.
+func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegment) (unread []*trackedSegment) {
+	if len(segments) == 1 {
+		return segments
+	}
+	o, unread := w.observer, slices.Clone(segments)
+	start, end := o.config.ClusterStart.Add(segments[0].Start), o.config.ClusterStart.Add(segments[len(segments)-1].End)
+	buffer, release := o.acquireReadBuffer(segments[0].isReread())
+	buffer, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
+		return client.ReadSegments(ctx, w.camera.ID, start, end, buffer, func(id string, body []byte) {
+			// The audits find a segment that no event has named.
+			if index := slices.IndexFunc(unread, func(tracked *trackedSegment) bool { return tracked.ID == id }); index >= 0 {
+				w.acceptBody(unread[index], body)
+				unread = slices.Delete(unread, index, index+1)
+			}
+		})
+	})
+	release(buffer)
+	if err != nil {
+		o.countRetry("read a range of "+w.camera.ID, err)
+		return unread
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, tracked := range unread {
+		if now := o.getElapsed(); now < tracked.Start+o.config.Retention-expiryTolerance {
+			w.addViolation(SegmentLost, now, "a read of its range omits acknowledged segment %s %s", tracked.ID,
+				formatInterval(tracked.Interval))
+		}
+	}
+	return unread
+}
+
 // readSegment fetches a segment and verifies its bytes. After a failure the segment stays pending.
 func (w *cameraWatcher) readSegment(ctx context.Context, tracked *trackedSegment) {
 	o := w.observer
-	if tracked.FrameCount > 0 {
-		o.rereadSlots <- struct{}{}
-		defer func() { <-o.rereadSlots }()
-	}
-	buffer := <-o.readBuffers
-	defer func() { o.readBuffers <- buffer }()
-	data, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
+	buffer, release := o.acquireReadBuffer(tracked.isReread())
+	buffer, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
 		return client.ReadSegment(ctx, w.camera.ID, tracked.ID, buffer[:0])
 	})
-	if err != nil {
-		if ctx.Err() == nil {
-			w.handleReadError(tracked, err)
-		}
-		return
+	defer release(buffer)
+	if err == nil {
+		w.acceptBody(tracked, buffer)
+	} else if ctx.Err() == nil {
+		w.handleReadError(tracked, err)
 	}
-	buffer = data
+}
+
+// acceptBody verifies the bytes that a read returned for tracked.
+func (w *cameraWatcher) acceptBody(tracked *trackedSegment, data []byte) {
 	summary, violations := w.verifySegment(tracked, data)
-	o.updateCounters(func(c *Counters) {
-		if tracked.FrameCount > 0 {
+	w.observer.updateCounters(func(c *Counters) {
+		if tracked.isReread() {
 			c.RereadSegmentCount++
 			return
 		}

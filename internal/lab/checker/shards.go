@@ -18,7 +18,7 @@ type ShardObservation struct {
 	TimerDelays, EventDelays map[int]time.Duration
 }
 
-// ShardResult holds the figures of one observer's cameras and consumers.
+// ShardResult holds the figures of one observer's cameras, and of its slowest consumer.
 type ShardResult struct {
 	Index        int         `json:"index"`
 	OnsetToAlert Percentiles `json:"onset_to_alert_ms"`
@@ -29,7 +29,7 @@ type ShardResult struct {
 }
 
 type shardEvaluation struct {
-	onsetToAlert, recordingLag, frameAge, observerDelay Distribution
+	onsetToAlert, recordingLag, frameAge, observerDelay *Distribution
 }
 
 func (o *Observer) measureTimerDelay(ctx context.Context) error {
@@ -48,7 +48,10 @@ func (o *Observer) addEventDelay(acknowledgedAt time.Time, receivedAt time.Durat
 
 func (e *evaluation) getShard(index int) *shardEvaluation {
 	if e.shards[index] == nil {
-		e.shards[index] = &shardEvaluation{}
+		get := func(name string) *Distribution {
+			return e.getDistribution(distributionKey{Name: "shard." + name, Index: index})
+		}
+		e.shards[index] = &shardEvaluation{get("onset_to_alert"), get("recording_lag"), get("frame_age"), get("delay")}
 	}
 	return e.shards[index]
 }

@@ -14,28 +14,31 @@ func (f *Fault) isSlowdown() bool {
 	return f.Type.Category() == scenario.CategoryMachine && !f.ExemptsNoCamera
 }
 
-// measureSlowMachine adds the recording lag of the cameras that a slow machine owned, which the other
+const (
+	earlierLagName = "slow_machine.earlier_lag"
+	laterLagName   = "slow_machine.later_lag"
+)
+
+// measureSlowMachine adds the recording lag of a camera that a slow machine owned, which the other
 // measures omit. The earlier video was captured before evacuationTime had passed, and the later after.
-func (e *evaluation) measureSlowMachine(measures Measures, fault *Fault) {
-	var earlier, later Distribution
+func (e *evaluation) measureSlowMachine(camera *cameraEvaluation, faultIndex int) {
+	fault := &e.truth.Faults[faultIndex]
 	window := Interval{fault.Start - fault.Tolerance - failoverMargin, fault.End + fault.Tolerance}
+	if !fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods) || camera.hasOwnFault(window) {
+		return
+	}
+	earlier := e.getDistribution(distributionKey{Name: earlierLagName, Index: faultIndex})
+	later := e.getDistribution(distributionKey{Name: laterLagName, Index: faultIndex})
 	boundary := fault.Start + fault.Tolerance + evacuationTime
-	for _, camera := range e.cameras {
-		if !fault.hitsOwner(camera.ID, camera.observed.ReportingPeriods) || camera.hasOwnFault(window) {
-			continue
-		}
-		for _, segment := range camera.observed.Segments {
-			for sequence := segment.FirstSequence; segment.FrameCount > 0 && sequence <= segment.LastSequence; sequence++ {
-				switch at := camera.getCaptureTime(sequence); {
-				case !window.Contains(at):
-				case at < boundary:
-					earlier.AddSample(camera.ID, at, segment.AcknowledgedAt-at)
-				default:
-					later.AddSample(camera.ID, at, segment.AcknowledgedAt-at)
-				}
+	for _, segment := range camera.observed.Segments {
+		for sequence := segment.FirstSequence; segment.FrameCount > 0 && sequence <= segment.LastSequence; sequence++ {
+			switch at := camera.getCaptureTime(sequence); {
+			case !window.Contains(at):
+			case at < boundary:
+				earlier.AddSample(camera.ID, at, segment.AcknowledgedAt-at)
+			default:
+				later.AddSample(camera.ID, at, segment.AcknowledgedAt-at)
 			}
 		}
 	}
-	measures.AddPercentiles("slow_machine.earlier_lag_ms", earlier.GetPercentiles())
-	measures.AddPercentiles("slow_machine.later_lag_ms", later.GetPercentiles())
 }

@@ -13,6 +13,8 @@ import (
 const (
 	retryDelay  = 500 * time.Millisecond
 	auditPeriod = 5 * time.Second
+	// auditAdvance is the usual duration of a segment.
+	auditAdvance = time.Second
 	// A recheck reads again the segments acknowledged in the recheckSpan before it, which a fault is
 	// most likely to lose, and one older segment. Cameras start theirs within recheckSpread.
 	recheckSpan   = 2 * time.Second
@@ -24,7 +26,8 @@ type trackedSegment struct {
 	Segment
 	size      int64
 	checksum  uint32
-	announced bool // a segment event named it
+	announced bool          // a segment event named it
+	storedAt  time.Duration // for Segment.StoredAt, since reads use Segment without the mutex
 	needsRead bool
 	needsList bool
 	// listAttemptCount counts the audits before expiry that should have listed the segment.
@@ -68,8 +71,8 @@ func newCameraWatcher(observer *Observer, camera Camera, phase float64) *cameraW
 func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 	config := &w.observer.config
 	recheckTimes, recheckDelay := config.RecheckTimes, time.Duration(w.phase*float64(recheckSpread))
-	ticker := time.NewTicker(retryDelay)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	ctx, cancel := context.WithDeadline(ctx, config.Start.Add(config.Duration+MaxSettleTime))
 	defer cancel()
 	for needsReadBack := config.ReadsBackAtEnd; ctx.Err() == nil; {
@@ -79,27 +82,57 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 			}
 			needsReadBack = false
 			w.scheduleReadBack()
+			timer.Reset(0)
 		}
 		select {
 		case <-ctx.Done():
 			continue
 		case <-w.wakeup:
-		case <-ticker.C:
+		case <-timer.C:
 		}
 		for len(recheckTimes) > 0 && recheckTimes[0]+recheckDelay <= w.observer.getElapsed() {
 			w.scheduleRecheck(recheckTimes[0])
 			recheckTimes = recheckTimes[1:]
 		}
 		w.auditIndexIfDue(ctx)
-		for _, tracked := range w.listUnreadSegments() {
-			if now := w.observer.getElapsed(); now > min(tracked.End+config.Retention, config.Duration+MaxSettleTime) {
-				break // finishIteration gives up on it
-			}
-			w.readSegment(ctx, tracked)
-			w.auditIndexIfDue(ctx)
+		next := w.readPendingSegments(ctx)
+		if len(recheckTimes) > 0 {
+			next = min(next, recheckTimes[0]+recheckDelay)
 		}
+		timer.Reset(next - w.observer.getElapsed())
 	}
 	w.finishIteration()
+}
+
+// readPendingSegments reads every segment that needs it, and returns the time of the next iteration.
+func (w *cameraWatcher) readPendingSegments(ctx context.Context) (next time.Duration) {
+	config := &w.observer.config
+	isExpired := func(tracked *trackedSegment) bool { // finishIteration gives up on it
+		return w.observer.getElapsed() > min(tracked.End+config.Retention, config.Duration+MaxSettleTime)
+	}
+	for unread := w.listUnreadSegments(); len(unread) > 0 && ctx.Err() == nil; {
+		if isExpired(unread[0]) {
+			unread = unread[1:]
+			continue
+		}
+		var taken []*trackedSegment
+		taken, unread = takeRange(unread)
+		for _, tracked := range w.readRange(ctx, taken) {
+			if !isExpired(tracked) {
+				w.readSegment(ctx, tracked)
+				w.auditIndexIfDue(ctx)
+			}
+		}
+		w.auditIndexIfDue(ctx)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for tracked := range w.pending {
+		if tracked.needsRead {
+			return min(w.nextAudit, w.observer.getElapsed()+retryDelay)
+		}
+	}
+	return w.nextAudit
 }
 
 // scheduleReadBack marks every segment that is not about to expire for another read and another listing.
@@ -174,14 +207,22 @@ func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Dur
 		return false
 	}
 	tracked.announced = true
+	if item.AcknowledgedAt != nil {
+		tracked.storedAt = w.observer.convertClusterTime(*item.AcknowledgedAt)
+	}
 	if countDistinct(item.Machines) < 2 {
 		w.addViolation(SingleCopy, tracked.Start, "segment %s was acknowledged on machines %v, expected two distinct ones",
 			item.ID, item.Machines)
 	}
-	if tracked.needsList && tracked.Start > recordedUntil {
-		w.nextAudit = min(w.nextAudit, receivedAt) // a gap, or segments without an event
+	followsGap := tracked.needsList && tracked.Start > recordedUntil // or segments without an event
+	// An audit that is almost due starts now, to test that a segment is listed and readable as soon as it is acknowledged.
+	if followsGap || w.nextAudit-receivedAt < auditAdvance {
+		w.nextAudit = min(w.nextAudit, receivedAt)
 	}
-	concurrency.SendSignal(w.wakeup)
+	// The other segments wait for the next audit, unless they would be half expired then.
+	if w.nextAudit <= receivedAt || w.nextAudit > tracked.Start+w.observer.config.Retention/2 {
+		concurrency.SendSignal(w.wakeup)
+	}
 	return true
 }
 
@@ -284,6 +325,7 @@ func (w *cameraWatcher) buildObservation() CameraObservation {
 	segments := make([]Segment, len(w.segments))
 	for index, tracked := range w.segments {
 		segments[index] = tracked.Segment
+		segments[index].StoredAt = tracked.storedAt
 	}
 	return CameraObservation{
 		ID: w.camera.ID, ShardIndex: w.observer.config.ShardIndex, Segments: segments, Gaps: w.gaps,

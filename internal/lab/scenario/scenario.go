@@ -89,6 +89,8 @@ type Readers struct {
 	AlertConsumers int     `yaml:"alert_consumers"`
 	Playbacks      int     `yaml:"playbacks"`
 	ZipfExponent   float64 `yaml:"zipf_exponent"`
+	// RedundantAlerts makes each alert consumer, except the roaming one, follow two gateways at once.
+	RedundantAlerts bool `yaml:"redundant_alerts"`
 }
 
 // Chaos appends Count entries drawn from Faults to the timeline, one at a time from Start.
