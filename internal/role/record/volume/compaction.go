@@ -23,7 +23,7 @@ func (v *volume) needsCompaction() bool {
 	}
 	return 2*keptBytes <= v.size && v.hasPart(func(video clock.Interval, limit expiry) bool {
 		age := v.disk.store.options.Now().Sub(video.End)
-		return video.End > limit.time && (limit.retention == 0 || limit.retention-age > limit.retention/volumesPerRetention)
+		return limit.retention == 0 && video.End > limit.time || limit.retention-age > limit.retention/volumesPerRetention
 	}) && !slices.ContainsFunc(v.extents, (*extent).isUnreadable)
 }
 

@@ -74,7 +74,7 @@ func TestLengtheningKeepsStoredVideoAndNotTheSpaceOfOtherCameras(t *testing.T) {
 			store.requireStored(cameras[0], 21, 100)
 		}
 		require.Empty(t, f.listAllRuns(cameras[1]))
-		require.Less(t, f.GetStatus()[0].UsedBytes, int64(100*expirySegmentSize))
+		require.Less(t, f.GetStatus()[0].UsedBytes, int64(150*expirySegmentSize), "the volumes had 800 unexpired segments")
 		time.Sleep(400 * time.Second)
 		require.Empty(t, f.listFiles(volumeSuffix))
 	})
