@@ -14,7 +14,8 @@ import (
 func newRegistry(env *Env, isHosted bool) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	if !isHosted { // A sum over all nodes counts each process once.
-		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+			&cpuCollector{})
 	}
 	registry.MustRegister(
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
