@@ -9,12 +9,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector/inference"
@@ -25,7 +26,7 @@ import (
 
 // The cameras start at evenly spaced times of their clip, so that together they show all of it.
 const (
-	cameraCount     = 16
+	cameraCount     = 32
 	warmUpDuration  = 5 * time.Second
 	measureDuration = 20 * time.Second
 )
@@ -68,38 +69,56 @@ func (r *rig) readParts() [3]usage {
 	}
 }
 
-func (r *rig) countAnalyzedFrames() (count uint64) {
+// countFrames returns the samples of all cameras so far.
+func (r *rig) countFrames() (analyzedCount, skippedCount float64) {
 	cameras, err := r.API.ListCameras(r.t.Context())
 	require.NoError(r.t, err)
 	for _, camera := range cameras {
-		count += camera.FramesAnalyzed
+		analyzedCount, skippedCount = analyzedCount+float64(camera.FramesAnalyzed), skippedCount+float64(camera.FramesSkipped)
 	}
-	return count
+	return analyzedCount, skippedCount
 }
 
-func measureCost(t *testing.T, clips *library, detector, name string, frames []media.Frame) string {
-	r := startRig(t, clips, detector == "inference")
+// costCase is a clip with a zone. Typical has people beside the zone, and in it for a third of the time.
+type costCase struct {
+	name, detector, clip string
+	zone                 api.Zone
+}
+
+var costCases = []costCase{
+	{"empty", "inference", "vacant", campusZone},
+	{"typical", "inference", "cbr", campusZone},
+	{"typical-h265", "inference", "h265", campusZone},
+	{"typical-5fps", "inference", "5fps-200k", campusZone},
+	{"crowded", "inference", "cbr", makeRectangle(0, 0.3, 1, 0.7)},
+	{"train", "inference", "before-train", campusZone},
+	{"motion-empty", "motion", "vacant", campusZone},
+	{"motion-typical", "motion", "cbr", campusZone},
+}
+
+func measureCost(t *testing.T, clips *library, measured costCase) {
+	frames := clips.readScenes(t, measured.clip)[measured.clip]
+	r := startRig(t, clips, 1, measured.detector == "inference")
 	for index := range cameraCount {
-		firstIndex := index * len(frames) / cameraCount
-		for !frames[firstIndex].Keyframe {
-			firstIndex--
-		}
 		id := fmt.Sprint("camera-", index)
-		r.putCamera(id, detector, r.server.addStream(id, frames, firstIndex), getScene(name))
+		r.putCamera(id, measured.detector, r.server.addStream(id, frames, index*len(frames)/cameraCount),
+			scene{labels: labels{zone: measured.zone}})
 	}
 	time.Sleep(time.Until(r.startClips().Add(warmUpDuration)))
-	start, before, framesBefore := time.Now(), r.readParts(), r.countAnalyzedFrames()
+	start, before := time.Now(), r.readParts()
+	analyzedBefore, skippedBefore := r.countFrames()
 	time.Sleep(measureDuration)
 	after, cameraSeconds := r.readParts(), time.Since(start).Seconds()*cameraCount
-	fps := float64(r.countAnalyzedFrames()-framesBefore) / cameraSeconds
-	require.Greater(t, fps, 0.95*cluster.MaxSamplingFPS, "a cost counts only at the full sampling rate")
-	var cores [3]float64
-	for part := range cores {
-		cores[part] = (after[part].cpuTime - before[part].cpuTime).Seconds() / cameraSeconds
+	analyzedCount, skippedCount := r.countFrames()
+	analyzedCount, skippedCount = analyzedCount-analyzedBefore, skippedCount-skippedBefore
+	assert.Less(t, skippedCount, 0.05*analyzedCount, "a cost counts only while no sample is shed")
+	var milliseconds [3]float64
+	for part := range milliseconds {
+		milliseconds[part] = 1000 * (after[part].cpuTime - before[part].cpuTime).Seconds() / cameraSeconds
 	}
-	return fmt.Sprintf(
-		"%-9s %-12s %5.1f cameras/core; cores/camera: decoders %.4f, capture %.4f, detect %.4f; decoders %.1f MB/camera",
-		detector, name, 1/(cores[0]+cores[1]+cores[2]), cores[0], cores[1], cores[2], after[0].megabytes/cameraCount)
+	fmt.Printf("%-14s %5.1f cameras/core at %.1f samples/s; ms/camera-second: decoders %.1f, capture %.1f, detect %.1f; "+
+		"decoders %.1f MB/camera\n", measured.name, 1000/(milliseconds[0]+milliseconds[1]+milliseconds[2]),
+		analyzedCount/cameraSeconds, milliseconds[0], milliseconds[1], milliseconds[2], after[0].megabytes/cameraCount)
 }
 
 // measurePlainFFmpeg decodes the file as fast as possible and discards the pictures.
@@ -129,29 +148,13 @@ func measurePlainRuntime(t *testing.T, clips *library) (camerasPerCore float64) 
 // TestCost counts all the CPU time of the capture and detect nodes and their children, RTSP included.
 func TestCost(t *testing.T) {
 	clips := newLibrary(t)
-	frames := clips.readScenes(t, "campus-25fps", "campus-5fps", "empty", "empty-5fps", "hazard-25fps")
-	var mutex sync.Mutex
-	var lines []string
-	t.Run("clusters", func(t *testing.T) {
-		for _, detector := range detectors {
-			for name := range frames {
-				if detector == "motion" && !strings.HasPrefix(name, "campus") {
-					continue
-				}
-				t.Run(detector+"-"+name, func(t *testing.T) {
-					t.Parallel()
-					line := measureCost(t, clips, detector, name, frames[name])
-					mutex.Lock()
-					defer mutex.Unlock()
-					lines = append(lines, line)
-				})
-			}
-		}
-	})
-	slices.Sort(lines)
-	for _, name := range []string{"campus-25fps", "campus-5fps"} {
-		lines = append(lines, fmt.Sprintf("plain ffmpeg %s: %.1f cameras/core", name,
-			measurePlainFFmpeg(t, clips.getPath(name), frames[name])))
+	for _, measured := range costCases {
+		t.Run(measured.name, func(t *testing.T) { measureCost(t, clips, measured) })
 	}
-	fmt.Printf("%s\nplain ONNX Runtime: %.1f cameras/core\n", strings.Join(lines, "\n"), measurePlainRuntime(t, clips))
+	t.Run("plain", func(t *testing.T) {
+		for name, frames := range clips.readScenes(t, "cbr", "h265", "5fps-200k") {
+			fmt.Printf("plain ffmpeg, %s: %.1f cameras/core\n", name, measurePlainFFmpeg(t, clips.getPath(name), frames))
+		}
+		fmt.Printf("plain ONNX Runtime: %.1f cameras/core\n", measurePlainRuntime(t, clips))
+	})
 }

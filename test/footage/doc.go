@@ -6,5 +6,5 @@
 //   - yolox_nano.onnx: the stock export of YOLOX-Nano
 //
 // The other scenes are composed from those clips, unless the directory has a file with the scene's name.
-// `make benchmark-footage FOOTAGE=DIR` runs both tests.
+// FAIRCAM_FOOTAGE_CACHE can name a directory that keeps them. `make benchmark-footage FOOTAGE=DIR` runs all tests.
 package footage

@@ -1,21 +1,9 @@
 package footage
 
 import (
-	"cmp"
-	"fmt"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
-	"sync"
-	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/media"
-	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
 // labels are model-labelled: YOLOX-Nano's boxes say when a person's feet are in the zone. Times are seconds.
@@ -55,6 +43,10 @@ const (
 	// headlight draws a soft beam, as the input [beam].
 	headlight = "color=white:320x180:25,format=rgba,geq=r=255:g=250:b=225:a='140/exp(pow((X-160)/75,2)+pow((Y-90)/38,2))'," +
 		"trim=end_frame=1[beam];"
+	trainSchedule = "overlay=y=220:x='if(lt(t,20),640-(t-4)*450,640-260*(clip(t-22,0,4)+max(t-44,0)))'"
+	lightChanges  = "eq=contrast=0.6:brightness=-0.2:enable='between(t,8,18)+between(t,62,70)*lt(mod(t,0.7),0.35)'," +
+		"drawbox=0:0:251:360:black@0.45:fill:enable='between(t,28,38)'[lit];[lit][beam]overlay=y=200:x='640-(t-50)*250'"
+	shake     = "pad=660:380:10:10,fillborders=10:10:10:10,crop=640:360:'10+4*sin(9*t)':'10+2*sin(13*t)'"
 	trainArea = 0.1
 )
 
@@ -99,8 +91,7 @@ var scenes = []scene{
 		labels: campusLabels.shrink(0.7),
 	},
 	{name: "campus-infrared", base: "campus", filter: "hue=s=0," + darken, labels: campusLabels},
-	{name: "campus-shaking", base: "campus", labels: campusLabels,
-		filter: "fps=25,pad=660:380:10:10,fillborders=10:10:10:10,crop=640:360:'10+4*sin(9*t)':'10+2*sin(13*t)'"},
+	{name: "campus-shaking", base: "campus", labels: campusLabels, filter: "fps=25," + shake},
 	{name: "night", base: "campus", filter: darken, labels: campusLabels},
 	{
 		name: "litter", base: "campus", filter: "drawbox=160:236:28:22:0xe0e0e0:fill:enable='gte(t,25)'",
@@ -132,15 +123,12 @@ var scenes = []scene{
 	},
 	{name: "empty-5fps", base: "empty", labels: emptyLabels, fps: 5},
 	{name: "trains", base: "empty", labels: emptyLabels, maxObjectArea: trainArea,
-		filter: carriage + "[0][train]overlay=y=220:x='if(lt(t,20),640-(t-4)*450,640-260*(clip(t-22,0,4)+max(t-44,0)))'"},
+		filter: carriage + "[0][train]" + trainSchedule},
 	{
 		name: "trains-mirrored", base: "trains", filter: "hflip," + darken, labels: emptyLabels.mirror(),
 		maxObjectArea: trainArea,
 	},
-	{name: "lighting", base: "empty", labels: emptyLabels,
-		filter: headlight +
-			"[0]eq=contrast=0.6:brightness=-0.2:enable='between(t,8,18)+between(t,62,70)*lt(mod(t,0.7),0.35)'," +
-			"drawbox=0:0:251:360:black@0.45:fill:enable='between(t,28,38)'[lit];[lit][beam]overlay=y=200:x='640-(t-50)*250'"},
+	{name: "lighting", base: "empty", labels: emptyLabels, filter: headlight + "[0]" + lightChanges},
 	{name: "lighting-mirrored", base: "lighting", filter: "hflip", labels: emptyLabels.mirror()},
 	{name: "covered", base: "empty", labels: emptyLabels, blindCause: "covered",
 		filter: "drawbox=0:0:640:360:0x504840:fill:enable='gte(t,15)',noise=c0s=4:c0f=t"},
@@ -154,63 +142,4 @@ var scenes = []scene{
 		blindCause: "frozen",
 	},
 	{name: "turned", base: "empty", filter: "vflip=enable='gte(t,15)'", labels: emptyLabels, blindCause: "turned_away"},
-}
-
-// library encodes scenes on demand.
-type library struct {
-	footage, directory string
-	files              map[string]func() string // by scene name
-}
-
-func newLibrary(t *testing.T) *library {
-	l := &library{footage: os.Getenv("FAIRCAM_FOOTAGE"), directory: t.TempDir(), files: map[string]func() string{}}
-	if l.footage == "" {
-		t.Skip("FAIRCAM_FOOTAGE is not set")
-	}
-	for _, next := range scenes {
-		l.files[next.name] = sync.OnceValue(func() string { return l.encodeScene(t, next) })
-	}
-	return l
-}
-
-func (l *library) getPath(name string) string {
-	path := filepath.Join(l.footage, name+".mp4")
-	if _, err := os.Stat(path); err == nil || l.files[name] == nil {
-		return path
-	}
-	return l.files[name]()
-}
-
-func (l *library) encodeScene(t *testing.T, target scene) string {
-	path, fps := filepath.Join(l.directory, target.name+".mp4"), cmp.Or(target.fps, 25)
-	// 25 fps get 1 Mbit/s and 5 fps half of that. The group of pictures is one second.
-	options := fmt.Sprintf(
-		"-an -c:v libx264 -preset veryfast -threads 2 -b:v %dk -g %d -sc_threshold 0 -bf 0 -pix_fmt yuv420p "+
-			"-movflags faststart", 375+25*fps, fps)
-	mediatest.RunFFmpeg(t, slices.Concat([]string{
-		"-i", l.getPath(target.base), "-filter_complex", fmt.Sprintf("%s,fps=%d", cmp.Or(target.filter, "null"), fps),
-	}, strings.Fields(options), []string{path})...)
-	return path
-}
-
-// readScenes returns the frames of each named scene.
-func (l *library) readScenes(t *testing.T, names ...string) map[string][]media.Frame {
-	var group errgroup.Group
-	group.SetLimit(max(runtime.NumCPU()/4, 1))
-	for _, name := range names {
-		group.Go(func() error {
-			l.getPath(name)
-			return nil
-		})
-	}
-	_ = group.Wait()
-	frames := map[string][]media.Frame{}
-	for _, name := range names {
-		frames[name] = mediatest.ReadFrames(t, l.getPath(name))
-	}
-	return frames
-}
-
-func getScene(name string) scene {
-	return scenes[slices.IndexFunc(scenes, func(candidate scene) bool { return candidate.name == name })]
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cli/up"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/testutil/launchertest"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
@@ -39,8 +40,8 @@ type rig struct {
 	mainURL string // a stream that costs almost nothing to record
 }
 
-func startRig(t *testing.T, clips *library, usesModel bool) *rig {
-	nodes := launcher.NodeCounts{Control: 1, Capture: 1, Record: 2, Detect: 1, Gateway: 1}.BuildSpecs()
+func startRig(t *testing.T, clips *library, captureCount int, usesModel bool) *rig {
+	nodes := launcher.NodeCounts{Control: 1, Capture: captureCount, Record: 2, Detect: 1, Gateway: 1}.BuildSpecs()
 	if usesModel {
 		up.ModelFlags{
 			InferenceModelFile: filepath.Join(clips.footage, "yolox_nano.onnx"), OnnxruntimeLibrary: mediatest.GetONNXRuntime(t),
@@ -80,11 +81,11 @@ func getDuration(frames []media.Frame) float64 {
 // observation is what the feed delivered for one camera. Times are seconds of the clip.
 type observation struct {
 	captureTimes, receiveTimes []float64
+	boxes                      []detector.Box
 	blindCauses                []string
 }
 
-func (r *rig) observeFeed(duration time.Duration) map[string]*observation {
-	start := r.startClips()
+func (r *rig) observeFeed(duration time.Duration, start time.Time) map[string]*observation {
 	ctx, cancel := context.WithDeadline(r.t.Context(), start.Add(duration))
 	defer cancel()
 	observations := map[string]*observation{}
@@ -93,6 +94,7 @@ func (r *rig) observeFeed(duration time.Duration) map[string]*observation {
 		var item struct {
 			Camera, Cause string
 			Healthy       bool
+			Box           detector.Box
 			CaptureTime   time.Time `json:"capture_time"`
 		}
 		require.NoError(r.t, json.Unmarshal(event.Data, &item))
@@ -100,6 +102,7 @@ func (r *rig) observeFeed(duration time.Duration) map[string]*observation {
 		observations[item.Camera] = seen
 		if event.Type == api.EventAlert {
 			seen.captureTimes = append(seen.captureTimes, item.CaptureTime.Sub(start).Seconds())
+			seen.boxes = append(seen.boxes, item.Box)
 			seen.receiveTimes = append(seen.receiveTimes, time.Since(start).Seconds())
 		} else if !item.Healthy {
 			seen.blindCauses = append(seen.blindCauses, item.Cause)
@@ -157,14 +160,14 @@ func TestScore(t *testing.T) {
 		names = append(names, shown.name)
 	}
 	frames := clips.readScenes(t, names...)
-	r := startRig(t, clips, true)
+	r := startRig(t, clips, 1, true)
 	for _, shown := range scenes {
 		url := r.server.addStream(shown.name, frames[shown.name], 0)
 		for _, detector := range detectors {
 			r.putCamera(detector+"-"+shown.name, detector, url, shown)
 		}
 	}
-	observations := r.observeFeed(80 * time.Second)
+	observations := r.observeFeed(80*time.Second, r.startClips())
 	for _, detector := range detectors {
 		var total score
 		for _, shown := range scenes {

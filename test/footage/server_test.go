@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
@@ -63,26 +64,27 @@ func (*cameraServer) OnPlay(*gortsplib.ServerHandlerOnPlayCtx) (*base.Response, 
 
 // startClips begins every clip, and returns the capture time of their first frames.
 func (s *cameraServer) startClips() time.Time {
-	s.startTime = time.Now().Add(2 * leadInInterval)
+	s.startTime = time.Now().Add(2*leadInInterval + time.Second)
 	close(s.started)
 	return s.startTime
 }
 
-// addStream returns the URL of a stream that repeats frames from the keyframe at firstIndex.
-func (s *cameraServer) addStream(name string, frames []media.Frame, firstIndex int) string {
-	codec := &format.H264{
-		PayloadTyp: 96, PacketizationMode: 1, SPS: frames[0].Parameters.SPS, PPS: frames[0].Parameters.PPS,
+// addStream returns the URL of a stream that repeats frames from the one at startIndex. The frames since its
+// keyframe come before the start, so that the keyframes of two streams can be out of phase.
+func (s *cameraServer) addStream(name string, frames []media.Frame, startIndex int) string {
+	firstIndex := startIndex
+	for !frames[firstIndex].Keyframe {
+		firstIndex--
 	}
+	codec, encodeFrame := createEncoder(s.t, frames[0].Parameters)
 	video := &description.Media{Type: description.MediaTypeVideo, Formats: []format.Format{codec}}
 	stream := &gortsplib.ServerStream{Server: s.Server, Desc: &description.Session{Medias: []*description.Media{video}}}
 	require.NoError(s.t, stream.Initialize())
-	encoder, err := codec.CreateEncoder()
-	require.NoError(s.t, err)
 	s.streams.Store(name, stream)
 	origin, ctx := time.Now(), s.t.Context()
 	sendFrame := func(frame media.Frame, captureTime time.Time) bool {
 		isRunning := concurrency.Sleep(ctx, time.Until(captureTime))
-		packets, _ := encoder.Encode(slices.Collect(media.NALUnits(frame.Data)))
+		packets, _ := encodeFrame(slices.Collect(media.NALUnits(frame.Data)))
 		for _, packet := range packets {
 			packet.Timestamp = uint32(captureTime.Sub(origin).Microseconds() * 9 / 100)
 			_ = stream.WritePacketRTPWithNTP(video, packet, captureTime)
@@ -101,8 +103,21 @@ func (s *cameraServer) addStream(name string, frames []media.Frame, firstIndex i
 		}
 		interval := frames[1].Time.Sub(frames[0].Time)
 		for count := 0; ctx.Err() == nil; count++ {
-			sendFrame(frames[(firstIndex+count)%len(frames)], s.startTime.Add(time.Duration(count)*interval))
+			sendFrame(frames[(firstIndex+count)%len(frames)], s.startTime.Add(time.Duration(firstIndex+count-startIndex)*interval))
 		}
 	})
 	return "rtsp://" + s.RTSPAddress + "/" + name
+}
+
+func createEncoder(t *testing.T, parameters *media.Parameters) (format.Format, func([][]byte) ([]*rtp.Packet, error)) {
+	if parameters.Codec == media.H265 {
+		codec := &format.H265{PayloadTyp: 96, VPS: parameters.VPS, SPS: parameters.SPS, PPS: parameters.PPS}
+		encoder, err := codec.CreateEncoder()
+		require.NoError(t, err)
+		return codec, encoder.Encode
+	}
+	codec := &format.H264{PayloadTyp: 96, PacketizationMode: 1, SPS: parameters.SPS, PPS: parameters.PPS}
+	encoder, err := codec.CreateEncoder()
+	require.NoError(t, err)
+	return codec, encoder.Encode
 }
