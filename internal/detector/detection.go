@@ -19,6 +19,8 @@ const (
 	MaxDetections = 256
 	// SlotDuration is the capture time between two samples of a camera.
 	SlotDuration = time.Second / cluster.MaxSamplingFPS
+	// GuaranteedInterval is the capture time between two samples that no overload drops.
+	GuaranteedInterval = time.Second / cluster.MinSamplingFPS
 )
 
 // Input is one sampled frame. Its fields are valid only during the call to Detect.
@@ -27,6 +29,8 @@ type Input struct {
 	Data    []byte // an encoded Picture, or media.Frame.Data for a method that does not decode
 	Zones   []cluster.Zone
 	Options cluster.DetectionOptions
+	// IsMosaic marks crops that the capture node has scaled and exposed, and that the model takes as they are.
+	IsMosaic bool
 }
 
 // Detection is one object in one zone.
@@ -40,6 +44,8 @@ type Detection struct {
 	Area float64 `cbor:"Area,omitempty"`
 	// IsStatic marks an object that the motion detector has found at rest. No other object is merged with it.
 	IsStatic bool `cbor:"-"`
+	// HasChanged marks a model's object in a part of the picture that has just changed.
+	HasChanged bool `cbor:"-"`
 }
 
 // Result is the outcome for one Input. A frame with Err set counts as skipped, never as empty, and
@@ -58,15 +64,35 @@ type Detector interface {
 // PictureDetector is a Detector whose inputs are encoded Pictures.
 type PictureDetector interface {
 	Detector
-	// GetPictureBounds returns the size above which a picture gives no better result.
-	GetPictureBounds() image.Point
+	// GetPictureFormat can change once the detector has seen its model.
+	GetPictureFormat() PictureFormat
 }
 
-// Sink receives a decoder's output. The decoder accounts for each frame once.
+// PictureFormat describes the pictures that a detector takes.
+type PictureFormat struct {
+	Bounds image.Point // above which a whole picture gives no better result
+	// TakesMosaics is true for a model with a variable input size, whose cost falls with that size.
+	TakesMosaics bool
+}
+
+// Demand says which samples a Sink needs between the guaranteed ones.
+type Demand int
+
+// Demands.
+const (
+	DemandAll      Demand = iota
+	DemandOnChange        // all, back to the last guaranteed sample, once something has changed
+	DemandNone
+	DemandDenied // none, because the camera has used its share; they count as skipped
+)
+
+// Sink receives a decoder's output. The decoder accounts for each frame once. It makes one call with a picture at a time,
+// whose duration counts toward the camera's share of decoding. A picture is valid only during the call.
 type Sink interface {
-	// Emit analyzes a sampled picture, which is valid only during the call. A decoder makes one call at a
-	// time, and the call's duration counts toward the camera's share of decoding.
-	Emit(captureTime clock.Time, picture Picture)
+	// Emit analyzes a sample. A decoder can emit more samples than the last result demands.
+	Emit(captureTime clock.Time, picture Picture, isGuaranteed bool) Demand
+	// HasChanged reports whether the samples between the last emitted one and picture can show an intrusion.
+	HasChanged(picture Picture) bool
 	// Skip accounts for frames that will not be emitted, with a snake_case reason. It does not block.
 	Skip(reason string, frameCount int)
 }
@@ -75,6 +101,7 @@ type Sink interface {
 const (
 	// NotSampled frames are between two samples. They do not count as skipped.
 	NotSampled            = "not_sampled"
+	SkipOverload          = "overload" // above the camera's fair share
 	SkipDecoderFailed     = "decoder_failed"
 	SkipDecoderOverloaded = "decoder_overloaded"
 	SkipAwaitingKeyframe  = "awaiting_keyframe"

@@ -32,6 +32,8 @@ type RequestHeader struct {
 	Options   cluster.DetectionOptions `cbor:"6,keyasint,omitzero"`
 	// HasNext means that the same write holds another request, which can join this one's batch.
 	HasNext bool `cbor:"7,keyasint,omitempty"`
+	// IsMosaic is that of Input. It is set only after a Reply with TakesMosaics.
+	IsMosaic bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Request is one analysis frame.
@@ -49,8 +51,9 @@ type Reply struct {
 	WorkerCount int    `cbor:"4,keyasint"`
 	// Saturated means that recent batches were mostly full, or that their frames waited for others.
 	Saturated bool `cbor:"5,keyasint,omitempty"`
-	// PictureBounds is a PictureDetector's width and height.
+	// PictureBounds and TakesMosaics are a PictureDetector's PictureFormat.
 	PictureBounds [2]int `cbor:"6,keyasint,omitzero"`
+	TakesMosaics  bool   `cbor:"7,keyasint,omitempty"`
 }
 
 // FrameResult answers one request.

@@ -55,19 +55,25 @@ type Cells struct {
 
 // Update computes the cells of picture, in c's memory if it suffices.
 func (c *Cells) Update(picture Picture) {
-	const alternateBytes = 0x00ff00ff
+	const alternateBytes, cellShare = 0x00ff00ff00ff00ff, 1.0 / (CellSize * CellSize)
 	c.Size = picture.Size.Div(CellSize)
 	c.Means = slices.Grow(c.Means[:0], c.Size.X*c.Size.Y)[:c.Size.X*c.Size.Y]
 	stride := picture.Size.X
+	sumPairs := func(row []byte) uint64 { // into four 16-bit lanes
+		pixels := binary.LittleEndian.Uint64(row)
+		return pixels&alternateBytes + pixels>>8&alternateBytes
+	}
 	for y := range c.Size.Y {
+		// The chroma planes follow the last row, so a last odd cell can read beyond it.
 		rows, means := picture.Data[y*CellSize*stride:], c.Means[y*c.Size.X:][:c.Size.X]
-		for x := range means {
-			var sums uint32 // two 16-bit lanes
-			for row := range CellSize {
-				pixels := binary.LittleEndian.Uint32(rows[row*stride+x*CellSize:])
-				sums += pixels&alternateBytes + pixels>>8&alternateBytes
+		for x := 0; x < len(means); x += 2 {
+			offset := x * CellSize
+			sums := sumPairs(rows[offset:offset+8]) + sumPairs(rows[offset+stride:offset+stride+8]) +
+				sumPairs(rows[offset+2*stride:offset+2*stride+8]) + sumPairs(rows[offset+3*stride:offset+3*stride+8])
+			sums += sums >> 16
+			if means[x] = float32(int32(uint16(sums))) * cellShare; x+1 < len(means) {
+				means[x+1] = float32(int32(uint16(sums>>32))) * cellShare
 			}
-			means[x] = float32(sums&0xffff+sums>>16) / (CellSize * CellSize)
 		}
 	}
 }

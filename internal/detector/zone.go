@@ -1,6 +1,10 @@
 package detector
 
-import "github.com/faircam/faircam/internal/cluster"
+import (
+	"image"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
 
 // ContainsPoint reports whether the point lies inside zone, by the even-odd rule.
 func ContainsPoint(zone cluster.Zone, x, y float64) bool {
@@ -61,4 +65,16 @@ func intersectsBox(from, to [2]float64, box Box) bool {
 		enter, exit = max(enter, min(low/delta, high/delta)), min(exit, max(low/delta, high/delta))
 	}
 	return enter <= exit
+}
+
+// RasterizeZones returns whether the center of each cell of a grid is in any of the zones, in row-major order.
+func RasterizeZones(zones []cluster.Zone, size image.Point) []bool {
+	isInside := make([]bool, size.X*size.Y)
+	for _, zone := range zones {
+		for index := range isInside {
+			isInside[index] = isInside[index] ||
+				ContainsPoint(zone, (float64(index%size.X)+0.5)/float64(size.X), (float64(index/size.X)+0.5)/float64(size.Y))
+		}
+	}
+	return isInside
 }

@@ -28,16 +28,22 @@ func measureFeatures(picture detector.Picture, cells *detector.Cells) features {
 	tiles := image.Pt((size.X-1)/tileSize, (size.Y-1)/tileSize)
 	measured := features{View: View{Edges: make([]float64, tiles.X*tiles.Y), Sharpness: measureSharpness(picture)}}
 	curvatures := make([]float64, len(measured.Edges))
+	const cellShare = 1.0 / (tileSize * tileSize)
+	getRow := func(y int) []float32 { return cells.Means[y*size.X:][:size.X] }
 	for y := range tiles.Y * tileSize {
-		for x := range tiles.X * tileSize {
-			index, tile := y*size.X+x, y/tileSize*tiles.X+x/tileSize
-			mean := cells.Means[index]
-			measured.meanLuma += float64(mean) / float64(len(measured.Edges)*tileSize*tileSize)
-			for _, neighbors := range [2][2]int{{index - min(x, 1), index + 1}, {index - min(y, 1)*size.X, index + size.X}} {
-				previous, next := cells.Means[neighbors[0]], cells.Means[neighbors[1]]
-				measured.Edges[tile] += math.Abs(float64(next-mean)) / (tileSize * tileSize)
-				curvatures[tile] += math.Abs(float64(previous+next-2*mean)) / (tileSize * tileSize)
+		upper, row, lower := getRow(max(y-1, 0)), getRow(y), getRow(y+1)
+		for column := range tiles.X {
+			var luma, edge, curvature float64
+			for x := column * tileSize; x < (column+1)*tileSize; x++ {
+				mean, right, below := row[x], row[x+1], lower[x]
+				luma += float64(mean)
+				edge += math.Abs(float64(right-mean)) + math.Abs(float64(below-mean))
+				curvature += math.Abs(float64(row[max(x-1, 0)]+right-2*mean)) + math.Abs(float64(upper[x]+below-2*mean))
 			}
+			tile := y/tileSize*tiles.X + column
+			measured.meanLuma += luma * cellShare / float64(len(measured.Edges))
+			measured.Edges[tile] += edge * cellShare
+			curvatures[tile] += curvature * cellShare
 		}
 	}
 	sorted, count := slices.Sorted(slices.Values(measured.Edges)), len(curvatures)

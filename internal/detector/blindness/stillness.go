@@ -72,10 +72,19 @@ func (d *stillnessDetector) observeCells(captureTime clock.Time, cells *detector
 // do. An encoder's differences are spread over the picture.
 func hasLocalChange(means []float32, rendition []uint8) bool {
 	const maxPeakRatio = 6 // of the largest difference to the 99th percentile
-	differences := make([]float32, len(rendition))
-	for index, mean := range means {
-		differences[index] = max(mean-float32(rendition[index]), float32(rendition[index])-mean)
+	getDifference := func(index int) float32 {
+		difference := means[index] - float32(rendition[index])
+		return max(difference, -difference)
 	}
-	slices.Sort(differences)
-	return differences[len(differences)-1] > maxPeakRatio*differences[len(differences)*99/100]
+	var peak float32
+	for index := range means {
+		peak = max(peak, getDifference(index))
+	}
+	smallCount := 0
+	for index := range means {
+		if peak > maxPeakRatio*getDifference(index) {
+			smallCount++
+		}
+	}
+	return smallCount > len(means)*99/100
 }

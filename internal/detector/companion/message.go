@@ -11,14 +11,16 @@ import (
 	"net"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sys/unix"
 )
 
 const (
 	// protocolVersion changes with any request or reply. A running node can meet the companion of a
 	// newer package.
-	protocolVersion = 1
+	protocolVersion = 2
 	// A message is the version, the size of the CBOR header and the size of the payload as big-endian
 	// uint32, then the header and the payload.
 	prefixSize     = 12
@@ -84,4 +86,11 @@ func Serve[Request, Reply any](handle Handler[Request, Reply], startError error)
 		return nil
 	}
 	return err
+}
+
+// ReadCPUTime returns the CPU time of this process. Unlike wall time, it does not grow when the machine is busy.
+func ReadCPUTime() time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // It fails only for an unknown clock.
+	return time.Duration(value.Nano())
 }

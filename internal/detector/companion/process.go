@@ -22,6 +22,9 @@ const (
 	CallTimeout = 10 * time.Second
 	// socketBufferSize lets one write hold a picture.
 	socketBufferSize = 1 << 20
+	// timerSlack keeps the Go runtime's monitor thread from waking every 20 µs during a library call. A companion has no
+	// timer of its own.
+	timerSlack = 20 * time.Millisecond
 )
 
 // ErrUnavailable means that the companion or a library that it needs is missing or refuses its
@@ -70,7 +73,7 @@ func Start(ctx context.Context, arguments ...string) (*Process, error) {
 	subprocess.BindToParent(p.command)
 	p.command.Env = append(subprocess.ListPublicEnvironment(), "GOMAXPROCS=1")
 	p.command.Stdin, p.command.Stderr, p.command.WaitDelay = childSocket, &p.stderr, time.Second
-	err = p.command.Start()
+	err = subprocess.StartWithTimerSlack(p.command, timerSlack)
 	_ = childSocket.Close()
 	if err != nil {
 		cancel()

@@ -1,7 +1,10 @@
 // Package decode is the shared stage that decodes the substreams of a capture node. Up to one companion
-// process per core holds the decoders, and serves its cameras by DRR on measured time. A camera above its
-// share drops the rest of each group of pictures, so overload lowers the sampling rate of the most
-// expensive streams first.
+// process per core holds the decoders, and serves its cameras by DRR on measured time, in two tiers.
+//
+// The guaranteed tier has one sample of each camera a second: its keyframe, if the group of pictures is that short.
+// The spare tier has the other samples, and runs only while the sink demands them and the guaranteed tier is empty.
+// A camera above its share of it loses the rest of each group, so overload lowers the sampling rate of the most
+// expensive streams first. An idle stream decodes only keyframes, and catches up when one of them shows a change.
 //
 // A stream keeps its frames since the last keyframe, so it can continue on another worker at any time. A
 // stream that crashes a worker twice gets an ffmpeg process of its own, as every stream does on a machine
@@ -25,7 +28,10 @@ const (
 	quantum = 10 * time.Millisecond
 	// maxWait is the time for which frames wait for a worker before they are shed or moved.
 	maxWait = 2 * detector.SlotDuration
-	// Loads are in cores. Streams share a worker up to targetLoad, because each process costs memory,
+	// maxGuaranteedWait is the time after which a keyframe replaces a guaranteed sample that still waits. Only more
+	// cameras than admission allows, or a hung worker, cause that.
+	maxGuaranteedWait = detector.GuaranteedInterval * 3 / 2
+	// Loads are in cores, with every frame decoded. Streams share a worker up to targetLoad, because each process costs memory,
 	// and leave one above maxLoad.
 	targetLoad = 0.5
 	maxLoad    = 0.7

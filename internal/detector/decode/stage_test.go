@@ -30,19 +30,33 @@ type testStream struct {
 	*Stream
 	t *testing.T
 
-	mutex      sync.Mutex
-	pictures   map[clock.Time]detector.Picture
-	skips      map[string]int
-	frameCount int
-	emitDelay  time.Duration // stands for an expensive picture
+	mutex           sync.Mutex
+	pictures        map[clock.Time]detector.Picture
+	skips           map[string]int
+	frameCount      int
+	emitDelay       time.Duration // stands for an expensive picture
+	guaranteedTimes []clock.Time
+	// demand is the result of Emit, and hasChanged that of HasChanged.
+	demand     detector.Demand
+	hasChanged bool
 }
 
-func (s *testStream) Emit(captureTime clock.Time, picture detector.Picture) {
+func (s *testStream) Emit(captureTime clock.Time, picture detector.Picture, isGuaranteed bool) detector.Demand {
 	time.Sleep(s.emitDelay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pictures[captureTime] = detector.Picture{Size: picture.Size, Data: bytes.Clone(picture.Data)}
 	s.frameCount++
+	if isGuaranteed {
+		s.guaranteedTimes = append(s.guaranteedTimes, captureTime)
+	}
+	return s.demand
+}
+
+func (s *testStream) HasChanged(detector.Picture) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasChanged
 }
 
 func (s *testStream) Skip(reason string, frameCount int) {
@@ -63,14 +77,19 @@ func (s *testStream) waitUntil(condition func() bool) {
 
 func (s *testStream) decodeFrames(frames []media.Frame) {
 	s.t.Helper()
-	s.mutex.Lock()
-	expectedCount := s.frameCount + len(frames)
-	s.mutex.Unlock()
 	// One at a time, so that a slow test machine sheds none.
-	for index, frame := range frames {
+	for _, frame := range frames {
 		s.Decode(frame)
-		s.waitUntil(func() bool { return s.frameCount == expectedCount-len(frames)+index+1 })
+		s.waitUntilIdle()
 	}
+}
+
+func (s *testStream) waitUntilIdle() {
+	s.t.Helper()
+	require.Eventually(s.t, func() bool {
+		stats, _ := s.GetStatus()
+		return stats.QueuedItems+stats.InFlight == 0
+	}, 30*time.Second, time.Millisecond)
 }
 
 func startStage(t *testing.T) *Stage {
@@ -149,8 +168,8 @@ func TestStreamsShareOneProcessAndMatchFFmpeg(t *testing.T) {
 		stream := openStream(t, stage)
 		stream.decodeFrames(frames)
 		stream.requireChecksums(checksums, 9)
-		require.Equal(t, map[string]int{detector.NotSampled: len(frames) - len(stream.pictures)}, stream.skips)
 		stream.Close()
+		require.Equal(t, map[string]int{detector.NotSampled: len(frames) - len(stream.pictures)}, stream.skips)
 	}
 	require.Len(t, listCompanions(t), 1)
 }
@@ -189,7 +208,9 @@ func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
 			other.decodeFrames(frames[:7])
 			failedID := listCompanions(t)[0]
 			require.NoError(t, syscall.Kill(failedID, signal))
-			active.Decode(frames[7])
+			for _, frame := range frames[7:11] { // up to the next sample
+				active.Decode(frame)
+			}
 			active.waitUntil(func() bool {
 				active.mutex.Unlock()
 				defer active.mutex.Lock()
@@ -204,10 +225,9 @@ func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
 				active.calledAt = active.calledAt.Add(-time.Minute)
 			}
 			stage.mutex.Unlock()
-			active.Decode(frames[8])
-			active.waitUntil(func() bool { return active.frameCount == 9 })
-			active.decodeFrames(frames[9:])
-			active.requireChecksums(checksums, 5)
+			active.decodeFrames(frames[11:])
+			active.requireChecksums(checksums, 4)
+			require.Equal(t, 1, active.skips[detector.SkipDecoderFailed], "only the sample of the failed request is lost")
 			require.Equal(t, signal == syscall.SIGSTOP, slices.Contains(listCompanions(t), failedID), "before its timeout")
 		})
 	}
@@ -248,7 +268,8 @@ func TestOverloadShedsOnlyTheExpensiveStreams(t *testing.T) {
 		}
 		var counts []int
 		for _, stream := range streams {
-			stream.waitUntil(func() bool { return stream.frameCount == len(frames) })
+			stream.waitUntilIdle()
+			require.Len(t, stream.guaranteedTimes, 3)
 			require.Equal(t, stream != streams[0], stream.skips[detector.SkipDecoderOverloaded] > 0)
 			counts = append(counts, len(stream.pictures))
 		}
@@ -273,5 +294,6 @@ func TestCompanionThatDiesWhileStartingIsStartedAgain(t *testing.T) {
 	t.Setenv("PATH", directory+":"+os.Getenv("PATH"))
 	stream := openStream(t, startStage(t))
 	stream.decodeFrames(frames[:1])
+	require.Len(t, stream.pictures, 1)
 	require.Nil(t, stream.isolated)
 }

@@ -6,11 +6,11 @@ import (
 	"image"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/ffmpeg"
@@ -36,20 +36,22 @@ const (
 type Options struct {
 	Camera        string
 	Weight        int
-	SamplingPhase time.Duration // of detector.StartsSlot
+	SamplingPhase time.Duration // of detector.StartsSlot, until the first keyframe
 	Sink          detector.Sink
 }
 
 type queuedFrame struct {
 	media.Frame
-	buffer    *bufferpool.Buffer
-	arrivedAt time.Time
-	isReplay  bool // it has been accounted for
+	buffer                                *bufferpool.Buffer
+	arrivedAt                             time.Time
+	isSample, isGuaranteed, resetsDecoder bool
+	isAccounted                           bool // it has been emitted or skipped, and is only decoded again
 }
 
 // Stream is one camera's decoder. It is safe for concurrent use.
 type Stream struct {
-	stage *Stage
+	stage         *Stage
+	samplingPhase atomic.Int64 // a copy of cadence.phase
 
 	// The stage's mutex protects the rest, except for the constant options.Camera and options.Sink.
 	options   Options
@@ -59,27 +61,42 @@ type Stream struct {
 	isClosed  bool
 	// frames start at the decoder's last keyframe unless that exceeds maxRetainedSize. Those before
 	// nextIndex have been sent.
-	frames               []queuedFrame
-	nextIndex            int
-	retainedSize         int
-	continuity           ffmpeg.Continuity
-	isQueued, isDecoding bool
-	// calledAt is when the unanswered request was sent, or zero. calledCount of its frames are not accounted for.
-	calledAt         time.Time
-	calledCount      int
-	hasAbandonedCall bool
-	parameters       *media.Parameters // of the last request
-	pictureSize      image.Point
-	lastShown        clock.Time
-	frameCost        time.Duration
-	frameInterval    time.Duration
-	crashCount       int
-	failure          error
+	frames             []queuedFrame
+	nextIndex          int
+	retainedSize       int
+	continuity         ffmpeg.Continuity
+	cadence            cadence
+	lastKeyframeResets bool
+	// hasOutputDelay is true if the decoder outputs a picture only after later frames, as with B-frames.
+	hasOutputDelay bool
+	demand         detector.Demand
+	// With DemandOnChange, the samples up to awakeUntil have been requested since wokeAt.
+	awakeUntil               clock.Time
+	wokeAt                   time.Time
+	maxSize, previousMaxSize int // of the predicted frames in the current group of pictures, and in the previous one
+	isQueued                 [tierCount]bool
+	isDecoding               bool
+	// calledAt is when the unanswered request was sent, or zero. With hasCalledSample, its last frame awaits accounting.
+	calledAt                      time.Time
+	hasCalledSample               bool
+	hasAbandonedCall              bool
+	parameters                    *media.Parameters // of the last request
+	pictureSize                   image.Point
+	frameCost                     time.Duration // wall time of a predicted frame, with its share of the sink's
+	keyframeCPUTime, frameCPUTime time.Duration // of the companion
+	frameInterval                 time.Duration
+	crashCount                    int
+	failure                       error
 }
 
 // Open returns a stream without starting anything.
 func (s *Stage) Open(options Options) *Stream {
-	return &Stream{stage: s, options: options, frameCost: initialFrameCost, frameInterval: initialFrameInterval}
+	stream := &Stream{
+		stage: s, options: options, frameCost: initialFrameCost, frameInterval: initialFrameInterval,
+		cadence: cadence{phase: options.SamplingPhase},
+	}
+	stream.samplingPhase.Store(int64(options.SamplingPhase))
+	return stream
 }
 
 // Decode queues a copy of frame without blocking.
@@ -100,13 +117,16 @@ func (s *Stream) Decode(frame media.Frame) {
 	}
 }
 
+// GetSamplingPhase returns the phase of detector.StartsSlot, which follows the keyframes.
+func (s *Stream) GetSamplingPhase() time.Duration { return time.Duration(s.samplingPhase.Load()) }
+
 // SetWeight changes Options.Weight.
 func (s *Stream) SetWeight(weight int) {
 	s.stage.mutex.Lock()
 	defer s.stage.mutex.Unlock()
 	s.options.Weight = weight
 	if s.worker != nil {
-		s.worker.scheduler.Configure(s.getFlowKey(), fairqueue.FlowConfig{Weight: weight})
+		s.configureFlows()
 	}
 }
 
@@ -117,8 +137,8 @@ func (s *Stream) GetStatus() (stats fairqueue.Stats, failure error) {
 	if s.isolated != nil {
 		return stats, s.isolated.GetError()
 	}
-	if waiting := s.frames[s.nextIndex:]; len(waiting) > 0 {
-		stats.QueuedItems, stats.Wait = len(waiting), time.Since(waiting[0].arrivedAt)
+	if index, _ := s.chooseSample(time.Now()); index >= 0 {
+		stats.QueuedItems, stats.Wait = len(s.frames)-index, time.Since(s.frames[index].arrivedAt)
 	}
 	if s.isDecoding {
 		stats.InFlight = 1
@@ -162,14 +182,26 @@ func (s *Stream) pushFrame(frame queuedFrame) (skipReason string) {
 		return detector.SkipAwaitingKeyframe
 	}
 	s.frameInterval += (min(s.continuity.GetInterval(), time.Second) - s.frameInterval) / costSmoothing
-	if frame.Keyframe && s.nextIndex < len(s.frames) && frame.arrivedAt.Sub(s.frames[s.nextIndex].arrivedAt) > maxWait {
-		s.dropFrames(len(s.frames), detector.SkipDecoderOverloaded)
+	frame.isSample, frame.isGuaranteed = s.cadence.classifyFrame(frame.Frame)
+	s.samplingPhase.Store(int64(s.cadence.phase))
+	s.hasOutputDelay = s.hasOutputDelay || frame.PresentationOffset != 0
+	s.observeFrameSize(&frame)
+	if frame.Keyframe {
+		frame.resetsDecoder = resetsDecoder(frame.Frame)
+		s.lastKeyframeResets = frame.resetsDecoder
+		if index := s.findGuaranteedSample(); index >= 0 && frame.arrivedAt.Sub(s.frames[index].arrivedAt) > maxGuaranteedWait {
+			s.dropFrames(len(s.frames), detector.SkipDecoderOverloaded)
+			frame.isSample, frame.isGuaranteed = true, true
+		}
 	}
 	isFull := func() bool {
 		return s.retainedSize+len(frame.Data) > maxRetainedSize || len(s.frames) >= maxRetainedCount
 	}
 	if isFull() {
 		s.dropFrames(s.nextIndex, detector.SkipDecoderOverloaded)
+	}
+	if isFull() && frame.Keyframe {
+		s.dropFrames(len(s.frames), detector.SkipDecoderOverloaded)
 	}
 	if isFull() {
 		s.continuity.Interrupt()
@@ -181,22 +213,18 @@ func (s *Stream) pushFrame(frame queuedFrame) (skipReason string) {
 	} else if s.isCallOverdue(frame.arrivedAt) {
 		s.abandonCall(frame.arrivedAt)
 	}
-	s.schedule()
+	s.schedule(frame.arrivedAt)
 	return ""
 }
 
-// dropFrames removes the first frameCount frames, and accounts for those that were never sent.
+// dropFrames removes the first frameCount frames. reason is that of accountFrames.
 func (s *Stream) dropFrames(frameCount int, reason string) {
-	skippedCount := 0
+	s.accountFrames(s.frames[:frameCount], reason)
 	for _, frame := range s.frames[:frameCount] {
-		if !frame.isReplay {
-			skippedCount++
-		}
 		s.retainedSize -= len(frame.Data)
 		frame.buffer.Release()
 	}
 	s.frames, s.nextIndex = slices.Delete(s.frames, 0, frameCount), max(s.nextIndex-frameCount, 0)
-	s.skipFrames(reason, skippedCount)
 }
 
 // selectWorker leaves a stalled worker at once, and an overloaded one at a keyframe, which needs no replay.
@@ -209,10 +237,14 @@ func (s *Stream) selectWorker(now time.Time) {
 		if other := s.stage.chooseWorker(load, now); other != nil {
 			s.moveTo(other)
 		}
-	case s.frames[s.nextIndex].Keyframe && len(current.streams) > 1 && current.computeLoad() > maxLoad:
+	case s.frames[len(s.frames)-1].Keyframe && len(current.streams) > 1 && current.computeLoad() > maxLoad:
 		// The margin of one more load keeps a stream from alternating between two workers.
 		if other := s.stage.chooseWorker(load, now); other.computeLoad()+2*load < current.computeLoad() {
-			s.dropFrames(s.nextIndex, detector.SkipDecoderOverloaded)
+			if last := len(s.frames) - 1; !s.usesKeyframes() && !slices.ContainsFunc(s.frames[:last], func(frame queuedFrame) bool {
+				return frame.isGuaranteed && !frame.isAccounted
+			}) {
+				s.dropFrames(last, "")
+			}
 			s.moveTo(other)
 		}
 	}
@@ -227,7 +259,9 @@ func (s *Stream) isCallOverdue(now time.Time) bool {
 func (s *Stream) abandonCall(now time.Time) {
 	if other := s.stage.chooseWorker(s.getLoad(), now); other != nil {
 		s.hasAbandonedCall, s.isDecoding, s.calledAt = true, false, time.Time{}
-		s.skipFrames(detector.SkipDecoderFailed, s.calledCount)
+		if s.hasCalledSample {
+			s.skipFrames(detector.SkipDecoderFailed, 1)
+		}
 		s.moveTo(other)
 	}
 }
@@ -235,10 +269,12 @@ func (s *Stream) abandonCall(now time.Time) {
 func (s *Stream) leaveWorker() {
 	if w := s.worker; w != nil {
 		w.streams = slices.DeleteFunc(w.streams, func(other *Stream) bool { return other == s })
-		w.scheduler.Remove(s.getFlowKey())
+		for _, scheduler := range w.schedulers {
+			scheduler.Remove(s.getFlowKey())
+		}
 		w.closedDecoders = append(w.closedDecoders, s.decoderID)
 	}
-	s.worker, s.isQueued = nil, false
+	s.worker, s.isQueued = nil, [tierCount]bool{}
 }
 
 // moveTo starts a new decoder on target, from the first retained keyframe.
@@ -253,76 +289,55 @@ func (s *Stream) moveTo(target *worker) {
 	s.stage.lastDecoderID++
 	s.worker, s.decoderID, s.nextIndex = target, s.stage.lastDecoderID, 0
 	target.streams = append(target.streams, s)
-	target.scheduler.Configure(s.getFlowKey(), fairqueue.FlowConfig{Weight: s.options.Weight})
-	s.schedule()
+	s.configureFlows()
+	s.schedule(time.Now())
+}
+
+func (s *Stream) configureFlows() {
+	for _, scheduler := range s.worker.schedulers {
+		scheduler.Configure(s.getFlowKey(), fairqueue.FlowConfig{Weight: s.options.Weight})
+	}
 }
 
 // isolate continues the stream in an ffmpeg process.
 func (s *Stream) isolate() {
 	s.leaveWorker()
 	s.isolated = ffmpeg.Start(ffmpeg.Options{
-		Sink: s.options.Sink, SamplingPhase: s.options.SamplingPhase,
+		Sink: s.options.Sink, SamplingPhase: s.cadence.phase,
 		Logger: s.stage.config.Logger.With("camera", s.options.Camera),
 	})
 	for index := range s.frames {
-		if frame := &s.frames[index]; !frame.isReplay {
+		if frame := &s.frames[index]; !frame.isAccounted {
 			s.isolated.Decode(frame.Frame)
-			frame.isReplay = true
+			frame.isAccounted = true
 		}
 	}
 	s.dropFrames(len(s.frames), detector.SkipDecoderFailed)
 }
 
-func (s *Stream) schedule() {
-	if s.worker != nil && !s.isQueued && !s.isDecoding && s.nextIndex < len(s.frames) {
-		s.isQueued = s.worker.scheduler.TryPush(s.getFlowKey(), s, max(s.frameCost.Microseconds(), 1))
-		concurrency.SendSignal(s.worker.ready)
+// recordReply takes a reply to the request of next, which took elapsed together with the sink's calls.
+func (s *Stream) recordReply(next *job, reply Reply, hasPicture bool, elapsed time.Duration) {
+	addMeasurement := func(mean *time.Duration, value time.Duration) {
+		*mean = cmp.Or(*mean, value)
+		*mean += (value - *mean) / costSmoothing
 	}
-}
-
-// takeFrames returns the next frames up to the one that starts a sampling slot.
-func (s *Stream) takeFrames() *job {
-	first := s.frames[s.nextIndex]
-	if first.Keyframe && s.nextIndex > 0 {
-		s.dropFrames(s.nextIndex, detector.SkipDecoderOverloaded)
+	first, last := next.frames[0], next.frames[len(next.frames)-1]
+	if frameCount := time.Duration(len(next.frames)); !first.Keyframe {
+		addMeasurement(&s.frameCost, elapsed/frameCount)
+		addMeasurement(&s.frameCPUTime, reply.CPUTime/frameCount)
+	} else if frameCount == 1 {
+		addMeasurement(&s.keyframeCPUTime, reply.CPUTime)
+	}
+	if first.Keyframe && !first.isAccounted {
 		s.crashCount = 0
 	}
-	if !first.Parameters.Equal(s.parameters) {
-		s.parameters, s.pictureSize = first.Parameters, detector.ComputePictureSize(first.Parameters)
-	}
-	next := &job{request: Request{
-		Decoder: s.decoderID, Codec: s.parameters.Codec, Width: s.pictureSize.X, Height: s.pictureSize.Y,
-		SamplingPhase: s.options.SamplingPhase, LastShown: s.lastShown,
-	}}
-	s.calledAt, s.calledCount = time.Now(), 0
-	for previous := s.lastShown; s.nextIndex < len(s.frames); {
-		frame := &s.frames[s.nextIndex]
-		if len(next.frames) > 0 && (frame.Keyframe || time.Duration(len(next.frames)+1)*s.frameCost > quantum) {
-			break
-		}
-		frame.buffer.Retain()
-		next.frames = append(next.frames, *frame)
-		isSampled := !frame.isReplay && detector.StartsSlot(previous, frame.Time, s.options.SamplingPhase)
-		if !frame.isReplay {
-			s.calledCount++
-		}
-		frame.isReplay, previous = true, frame.Time
-		s.nextIndex++
-		if isSampled {
-			break
-		}
-	}
-	s.isDecoding = true
-	return next
-}
-
-func (s *Stream) recordReply(reply Reply, hasPicture bool, frameCost time.Duration) {
-	s.lastShown = reply.LastShown
-	s.frameCost += (frameCost - s.frameCost) / costSmoothing
-	if hasPicture {
+	switch {
+	case hasPicture:
 		s.failure = nil
-	} else if reply.Error != "" {
+		s.hasOutputDelay = s.hasOutputDelay || reply.Presentation != last.GetPresentationTime() && reply.Error == ""
+	case reply.Error != "":
 		s.failure = fmt.Errorf("the substream cannot be decoded (%s): check that ffmpeg can play sub_url", reply.Error)
+	case next.request.NeedsPicture:
+		s.hasOutputDelay = true
 	}
-	s.schedule()
 }

@@ -25,7 +25,7 @@ type worker struct {
 	payload []byte
 
 	// The stage's mutex protects the rest.
-	scheduler      *fairqueue.Scheduler[*Stream]
+	schedulers     [tierCount]*fairqueue.Scheduler[*Stream]
 	streams        []*Stream
 	closedDecoders []uint64
 	calledAt       time.Time // zero without a request in progress
@@ -34,13 +34,18 @@ type worker struct {
 // job is one request. It holds a reference to each frame.
 type job struct {
 	ticket  fairqueue.Ticket[*Stream]
+	tier    tier // of ticket
 	request Request
 	frames  []queuedFrame
+	isProbe bool // see takeFrames
 }
 
 func newWorker(stage *Stage) *worker {
-	return &worker{stage: stage, ready: make(chan struct{}, 1), scheduler: fairqueue.NewScheduler[*Stream](
-		fairqueue.Config{Policy: stage.config.Policy, Quantum: quantum.Microseconds()})}
+	w := &worker{stage: stage, ready: make(chan struct{}, 1)}
+	for index := range w.schedulers {
+		w.schedulers[index] = fairqueue.NewScheduler[*Stream](fairqueue.Config{Policy: stage.config.Policy, Quantum: quantum.Microseconds()})
+	}
+	return w
 }
 
 func (w *worker) isStalled(now time.Time) bool {
@@ -97,66 +102,77 @@ func (w *worker) startProcess() bool {
 func (w *worker) takeJob() *job {
 	w.stage.mutex.Lock()
 	defer w.stage.mutex.Unlock()
-	for {
-		ticket, found := w.scheduler.TryPop()
-		if !found {
-			return nil
-		}
-		stream := ticket.Item
-		if ticket.Key == stream.getFlowKey() {
-			stream.isQueued = false
-			if stream.worker == w && stream.nextIndex < len(stream.frames) {
-				next := stream.takeFrames()
-				next.ticket, next.request.ClosedDecoders = ticket, w.closedDecoders
-				w.closedDecoders, w.calledAt = nil, time.Now()
-				return next
+	for queue := tierGuaranteed; queue < tierCount; queue++ {
+		scheduler := w.schedulers[queue]
+		for ticket, found := scheduler.TryPop(); found; ticket, found = scheduler.TryPop() {
+			stream, now := ticket.Item, time.Now()
+			if ticket.Key == stream.getFlowKey() {
+				stream.isQueued[queue] = false
+				if index, required := stream.chooseSample(now); stream.worker == w && !stream.isDecoding && index >= 0 && required <= queue {
+					next := stream.takeFrames(index)
+					next.ticket, next.tier, next.request.ClosedDecoders = ticket, queue, w.closedDecoders
+					w.closedDecoders, w.calledAt = nil, now
+					return next
+				}
+				stream.schedule(now)
 			}
+			scheduler.Done(ticket, 0)
 		}
-		w.scheduler.Done(ticket, 0)
 	}
+	return nil
 }
 
 func (w *worker) runJob(next *job) {
 	stream, start := next.ticket.Item, time.Now()
 	w.payload = w.payload[:0]
-	freshCount := 0
 	for _, frame := range next.frames {
 		offset := len(w.payload)
 		w.payload = appendAnnexB(w.payload, frame.Frame)
-		next.request.Frames = append(next.request.Frames,
-			RequestFrame{len(w.payload) - offset, frame.Time.Add(frame.PresentationOffset), frame.isReplay})
-		if !frame.isReplay {
-			freshCount++
-		}
+		next.request.Frames = append(next.request.Frames, RequestFrame{len(w.payload) - offset, frame.GetPresentationTime()})
 		frame.buffer.Release()
 	}
 	var reply Reply
 	data, err := w.process.Call(&next.request, w.payload, &reply)
 	if err != nil {
-		w.process, reply.FailedCount = nil, freshCount
+		w.process = nil
 	}
 	if w.finishAbandonedJob(next, err) {
 		return
 	}
 	picture := detector.Picture{Size: image.Pt(next.request.Width, next.request.Height), Data: data}
-	if len(data) == detector.ComputeDataSize(picture.Size) && freshCount > 0 {
-		stream.options.Sink.Emit(reply.Presentation, picture)
-		freshCount--
+	hasPicture, isSample := len(data) == detector.ComputeDataSize(picture.Size), next.request.NeedsPicture
+	sample, sink := next.frames[len(next.frames)-1], stream.options.Sink
+	if next.isProbe {
+		catchesUp := hasPicture && sink.HasChanged(picture)
+		w.stage.mutex.Lock()
+		isSample = err == nil && stream.finishProbe(sample, catchesUp)
+		w.stage.mutex.Unlock()
 	}
-	failedCount := min(reply.FailedCount, freshCount)
-	stream.skipFrames(detector.SkipDecoderFailed, failedCount)
-	stream.skipFrames(detector.NotSampled, freshCount-failedCount)
+	var demand detector.Demand
+	switch {
+	case !isSample:
+	case hasPicture:
+		demand = sink.Emit(reply.Presentation, picture, sample.isGuaranteed)
+	case err != nil || reply.Error != "":
+		sink.Skip(detector.SkipDecoderFailed, 1)
+	default:
+		sink.Skip(detector.NotSampled, 1)
+	}
 
 	w.stage.mutex.Lock()
 	defer w.stage.mutex.Unlock()
-	elapsed := time.Since(start)
+	now := time.Now()
 	w.calledAt, stream.isDecoding = time.Time{}, false
-	w.scheduler.Done(next.ticket, elapsed.Microseconds())
+	w.schedulers[next.tier].Done(next.ticket, now.Sub(start).Microseconds())
 	if err != nil {
 		w.handleCrash(stream, err)
 		return
 	}
-	stream.recordReply(reply, len(data) > 0, elapsed/time.Duration(len(next.frames)))
+	if isSample && hasPicture {
+		stream.demand = demand
+	}
+	stream.recordReply(next, reply, hasPicture, now.Sub(start))
+	stream.schedule(now)
 }
 
 // finishAbandonedJob notes that the job's call has returned, and reports whether its stream had abandoned it.
@@ -168,7 +184,7 @@ func (w *worker) finishAbandonedJob(next *job, callError error) bool {
 		stream.calledAt = time.Time{}
 		return false
 	}
-	w.scheduler.Done(next.ticket, 0)
+	w.schedulers[next.tier].Done(next.ticket, 0)
 	if callError != nil {
 		w.handleCrash(stream, callError)
 	} else { // The request was only slow, so the next one gets more time.

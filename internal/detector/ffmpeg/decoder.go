@@ -14,6 +14,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/media"
@@ -129,6 +130,7 @@ func (d *Decoder) writeFrames(ctx context.Context, running *process, first queue
 }
 
 func (d *Decoder) readPictures(running *process) error {
+	var guaranteedAt clock.Time
 	for {
 		picture, presentation, err := running.readPicture()
 		if err != nil {
@@ -139,7 +141,11 @@ func (d *Decoder) readPictures(running *process) error {
 			d.pictureCount.Add(1)
 			d.failure.Store(nil)
 			d.skipFrames(detector.NotSampled, omittedCount)
-			d.options.Sink.Emit(captureTime, picture)
+			isGuaranteed := captureTime.Sub(guaranteedAt).Abs() > detector.GuaranteedInterval-detector.SlotDuration/2
+			if isGuaranteed {
+				guaranteedAt = captureTime
+			}
+			d.options.Sink.Emit(captureTime, picture, isGuaranteed)
 		}
 	}
 }

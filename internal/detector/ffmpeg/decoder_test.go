@@ -33,10 +33,13 @@ type recordingSink struct {
 	accountedCount atomic.Int64
 }
 
-func (s *recordingSink) Emit(captureTime clock.Time, picture detector.Picture) {
+func (s *recordingSink) Emit(captureTime clock.Time, picture detector.Picture, _ bool) detector.Demand {
 	s.accountedCount.Add(1)
 	s.pictures <- emittedPicture{captureTime, bytes.Clone(picture.Data)}
+	return detector.DemandAll
 }
+
+func (*recordingSink) HasChanged(detector.Picture) bool { return true }
 
 func (s *recordingSink) Skip(_ string, frameCount int) { s.accountedCount.Add(int64(frameCount)) }
 

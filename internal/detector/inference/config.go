@@ -78,7 +78,9 @@ func NewDetector(ctx context.Context, config Config, workerCount int) (detector.
 // missingModel fails every frame, so that the cameras' status says what to configure.
 type missingModel struct{}
 
-func (missingModel) GetPictureBounds() image.Point { return image.Pt(2, 2) }
+func (missingModel) GetPictureFormat() detector.PictureFormat {
+	return detector.PictureFormat{Bounds: image.Pt(2, 2)}
+}
 
 func (missingModel) Detect(_ context.Context, inputs []detector.Input) []detector.Result {
 	return slices.Repeat([]detector.Result{{Err: errors.New("no model is configured: start the detect nodes with " +

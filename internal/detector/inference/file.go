@@ -18,9 +18,10 @@ const Command = "infer"
 
 // Request has one detector.Input's Data as its payload.
 type Request struct {
-	Layout  Layout                   `cbor:"1,keyasint"`
-	Zones   []cluster.Zone           `cbor:"2,keyasint"`
-	Options cluster.DetectionOptions `cbor:"3,keyasint"`
+	Layout   Layout                   `cbor:"1,keyasint"`
+	Zones    []cluster.Zone           `cbor:"2,keyasint"`
+	Options  cluster.DetectionOptions `cbor:"3,keyasint"`
+	IsMosaic bool                     `cbor:"4,keyasint,omitempty"`
 }
 
 // Reply is the result for one picture.
@@ -28,6 +29,7 @@ type Reply struct {
 	Detections    []detector.Detection `cbor:"1,keyasint,omitempty"`
 	Error         string               `cbor:"2,keyasint,omitempty"`
 	PictureBounds [2]int               `cbor:"3,keyasint"`
+	TakesMosaics  bool                 `cbor:"4,keyasint,omitempty"`
 }
 
 // fileDetector runs each picture on one thread of one companion. On a CPU, a batch is no faster than its
@@ -35,7 +37,7 @@ type Reply struct {
 type fileDetector struct {
 	ctx    context.Context
 	config Config
-	bounds image.Point
+	format detector.PictureFormat
 	slots  chan struct{}
 
 	mutex sync.Mutex
@@ -49,22 +51,27 @@ func newFileDetector(ctx context.Context, config Config, workerCount int) (*file
 	if err != nil {
 		return nil, fmt.Errorf("--inference-model-file %q: %w", config.ModelFile, err)
 	}
-	d.bounds = image.Pt(reply.PictureBounds[0], reply.PictureBounds[1])
+	d.format = detector.PictureFormat{Bounds: image.Pt(reply.PictureBounds[0], reply.PictureBounds[1]), TakesMosaics: reply.TakesMosaics}
 	return d, nil
 }
 
-// GetPictureBounds implements detector.PictureDetector.
-func (d *fileDetector) GetPictureBounds() image.Point { return d.bounds }
+// GetPictureFormat implements detector.PictureDetector.
+func (d *fileDetector) GetPictureFormat() detector.PictureFormat { return d.format }
 
 // Detect implements detector.Detector.
 func (d *fileDetector) Detect(ctx context.Context, inputs []detector.Input) []detector.Result {
 	results := make([]detector.Result, len(inputs))
 	var group sync.WaitGroup
 	for index, input := range inputs {
-		group.Go(func() {
+		detect := func() {
 			reply, err := d.detectPicture(ctx, input)
 			results[index] = detector.Result{Detections: reply.Detections, Err: err}
-		})
+		}
+		if index < len(inputs)-1 {
+			group.Go(detect)
+		} else { // This saves two thread wakeups.
+			detect()
+		}
 	}
 	group.Wait()
 	return results
@@ -81,7 +88,7 @@ func (d *fileDetector) detectPicture(ctx context.Context, input detector.Input) 
 	if err != nil {
 		return reply, err
 	}
-	if _, err := process.Call(Request{d.config.Layout, input.Zones, input.Options}, input.Data, &reply); err != nil {
+	if _, err := process.Call(Request{d.config.Layout, input.Zones, input.Options, input.IsMosaic}, input.Data, &reply); err != nil {
 		return reply, err
 	}
 	d.mutex.Lock()

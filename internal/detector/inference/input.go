@@ -50,25 +50,30 @@ func parseInputShape(signature *Signature) (inputShape, error) {
 	return parsed, nil
 }
 
+func (s *inputShape) isVariable() bool {
+	return s.declared.Datatype != DatatypeBytes && s.size == image.Point{}
+}
+
 func (s *inputShape) getBounds() image.Point {
 	return image.Pt(max(cmp.Or(s.size.X, s.maxLength), 2), max(cmp.Or(s.size.Y, s.maxLength), 2))
 }
 
 // computeSize returns the input's size for a picture. A variable dimension has little padding, which would
 // cost as much as the picture does.
-func (s *inputShape) computeSize(pictureSize image.Point) image.Point {
+func (s *inputShape) computeSize(pictureSize image.Point, isMosaic bool) image.Point {
 	if s.declared.Datatype == DatatypeBytes {
 		return pictureSize
 	}
-	padded := detector.FitSize(pictureSize,
-		s.getBounds()).Add(image.Pt(sizeStep-1, sizeStep-1)).Div(sizeStep).Mul(sizeStep)
+	if !isMosaic {
+		pictureSize = detector.FitSize(pictureSize, s.getBounds())
+	}
+	padded := pictureSize.Add(image.Pt(sizeStep-1, sizeStep-1)).Div(sizeStep).Mul(sizeStep)
 	return image.Pt(cmp.Or(s.size.X, padded.X), cmp.Or(s.size.Y, padded.Y))
 }
 
 // appendPicture adds a picture to input, and returns the part of the input that it covers.
-func (s *inputShape) appendPicture(input *Input, picture detector.Picture, where placement,
+func (s *inputShape) appendPicture(input *Input, picture detector.Picture, size image.Point, where placement,
 	isBGR bool) image.Rectangle {
-	size := s.computeSize(picture.Size)
 	area := image.Rectangle{Max: size}
 	if len(input.Shape) == 0 {
 		input.Name, input.Datatype, input.Shape = s.declared.Name, s.declared.Datatype, []int{0, size.Y, size.X, channelCount}

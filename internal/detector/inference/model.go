@@ -37,9 +37,10 @@ type modelState struct {
 
 // task is one picture of a batch.
 type task struct {
-	input   *detector.Input
-	picture detector.Picture
-	result  *detector.Result
+	input     *detector.Input
+	picture   detector.Picture
+	inputSize image.Point
+	result    *detector.Result
 }
 
 // NewModel returns a model whose errors start with name.
@@ -47,15 +48,14 @@ func NewModel(runner Runner, layout Layout, name string) *Model {
 	return &Model{runner: runner, layout: layout, name: name}
 }
 
-// GetPictureBounds implements detector.PictureDetector.
-func (m *Model) GetPictureBounds() image.Point {
-	bounds := image.Pt(detector.PictureLength, detector.PictureLength)
+// GetPictureFormat implements detector.PictureDetector.
+func (m *Model) GetPictureFormat() detector.PictureFormat {
 	state := m.state.Load()
 	// A stretched picture needs the input's resolution in both axes.
-	if state != nil && state.format.Load() != nil && state.format.Load().placement != stretched {
-		bounds = state.input.getBounds()
+	if state == nil || state.format.Load() == nil || state.format.Load().placement == stretched {
+		return detector.PictureFormat{Bounds: image.Pt(detector.PictureLength, detector.PictureLength)}
 	}
-	return bounds
+	return detector.PictureFormat{Bounds: state.input.getBounds(), TakesMosaics: state.input.isVariable()}
 }
 
 // Detect sends pictures of one input size together, as far as the model takes batches.
@@ -70,8 +70,11 @@ func (m *Model) Detect(ctx context.Context, inputs []detector.Input) []detector.
 		// An invalid picture fails only its own camera.
 		picture, err := detector.ParsePicture(inputs[index].Data)
 		if results[index].Err = err; err == nil {
-			size := state.input.computeSize(picture.Size)
-			batches[size] = append(batches[size], task{&inputs[index], normalizeExposure(picture), &results[index]})
+			if !inputs[index].IsMosaic {
+				picture = normalizeExposure(picture)
+			}
+			size := state.input.computeSize(picture.Size, inputs[index].IsMosaic)
+			batches[size] = append(batches[size], task{&inputs[index], picture, size, &results[index]})
 		}
 	}
 	var group sync.WaitGroup
@@ -141,12 +144,12 @@ func (m *Model) runBatch(ctx context.Context, state *modelState, batch []task) e
 	input := &Input{PixelMaximum: cmp.Or(m.layout.PixelMaximum, assumed.pixelMaximum)}
 	isBGR := m.layout.ChannelOrder == OrderBGR || m.layout.ChannelOrder != OrderRGB && assumed.isBGR
 	decoding := decoderInput{
-		pictureCount: len(batch), inputSize: state.input.computeSize(batch[0].picture.Size), minConfidence: 1,
+		pictureCount: len(batch), inputSize: batch[0].inputSize, minConfidence: 1,
 		labelCount: len(state.Labels), configuredLabelCount: len(m.layout.Labels),
 	}
 	var areas []image.Rectangle
 	for _, next := range batch {
-		areas = append(areas, state.input.appendPicture(input, next.picture, assumed.placement, isBGR))
+		areas = append(areas, state.input.appendPicture(input, next.picture, next.inputSize, assumed.placement, isBGR))
 		decoding.minConfidence = min(decoding.minConfidence, float32(getMinConfidence(next.input)))
 	}
 	var outputNames []string

@@ -13,8 +13,10 @@ const (
 	// By default, a moving object must be in two samples inside a zone, and in three altogether.
 	defaultMotionDwell  = detector.SlotDuration * 3 / 4
 	defaultMotionMinAge = detector.SlotDuration * 3 / 2
-	// DefaultMinConfidence applies to a model's detections if the camera sets none.
-	DefaultMinConfidence = 0.5
+	// DefaultMinConfidence applies to a model's detections if the camera sets none. An object where the picture has just
+	// changed needs only defaultChangedConfidence, because what the model mistakes for people does not move.
+	DefaultMinConfidence     = 0.5
+	defaultChangedConfidence = 0.35
 	// edgeMargin is the share of an object's height by which its feet must leave a zone.
 	edgeMargin = 0.1
 )
@@ -30,10 +32,18 @@ func MakeConfig(spec *cluster.CameraSpec) Config {
 	return config
 }
 
-// MakeModelOptions returns the options with which a detect node also reports uncertain objects.
+func getMinConfidence(spec *cluster.CameraSpec, hasChanged bool) float64 {
+	if hasChanged {
+		return cmp.Or(spec.Detection.MinConfidence, defaultChangedConfidence)
+	}
+	return cmp.Or(spec.Detection.MinConfidence, DefaultMinConfidence)
+}
+
+// MakeModelOptions returns the options with which a detect node also reports uncertain objects. LocateObjects
+// applies the rest, because the detect node can see only crops.
 func MakeModelOptions(spec *cluster.CameraSpec) cluster.DetectionOptions {
 	options := spec.Detection
-	options.MinConfidence = cmp.Or(options.MinConfidence, DefaultMinConfidence) / 2
+	options.MinConfidence, options.MinObjectArea = getMinConfidence(spec, true)/2, 0
 	return options
 }
 
@@ -46,13 +56,16 @@ func LocateObjects(spec *cluster.CameraSpec, detections []detector.Detection, is
 		}
 		return NoZone
 	}
-	sightings := make([]Sighting, len(detections))
-	for index, detection := range detections {
+	sightings := make([]Sighting, 0, len(detections))
+	for _, detection := range detections {
+		if spec.Detector == cluster.DetectorInference && detection.Box.GetArea() < spec.Detection.MinObjectArea {
+			continue
+		}
 		detection.Zone = findZone(detection.Box, 0)
 		isAtEdge := detection.Zone == NoZone && findZone(detection.Box, edgeMargin*detection.Box[3]) != NoZone
 		isWeak := spec.Detector == cluster.DetectorInference && detection.Zone != NoZone &&
-			detection.Confidence < cmp.Or(spec.Detection.MinConfidence, DefaultMinConfidence)
-		sightings[index] = Sighting{Detection: detection, IsUncertain: isAtEdge || isWeak}
+			detection.Confidence < getMinConfidence(spec, detection.HasChanged)
+		sightings = append(sightings, Sighting{Detection: detection, IsUncertain: isAtEdge || isWeak})
 	}
 	return sightings
 }

@@ -62,7 +62,7 @@ func (s *substream) run(ctx context.Context, source streamSource) {
 	defer lane.Close()
 	defer s.reception.setLane(nil)
 	options := s.buildClientOptions(source)
-	options.SamplingInterval, options.SamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase()
+	options.SamplingInterval, options.GetSamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase
 	options.CameraClock, options.IsWatched = &s.dialer.cameraClock, s.feed.HasViewers
 	options.CoreCount = max(int(s.env.Config.Cores), 1)
 	options.OnDiscard = lane.CountDiscardedFrame

@@ -75,7 +75,7 @@ func (c *client) readRequest(conn *rpc.FrameConn) (next job, hasNext bool, err e
 		return job{}, false, c.ctx.Err()
 	}
 	c.stage.setDemand(c, header.DemandFPS)
-	input := detector.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options}
+	input := detector.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options, IsMosaic: header.IsMosaic}
 	return job{header.ID, input, payload, c, time.Now()}, header.HasNext, nil
 }
 

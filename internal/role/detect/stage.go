@@ -82,8 +82,8 @@ func (s *stage) makeReply(client *client) detector.Reply {
 		Saturated: s.meanBatchSize >= saturatedBatchSize || s.meanDelay >= saturatedDelay,
 	}
 	if pictures, takesPictures := s.detector.(detector.PictureDetector); takesPictures {
-		bounds := pictures.GetPictureBounds()
-		reply.PictureBounds = [2]int{bounds.X, bounds.Y}
+		format := pictures.GetPictureFormat()
+		reply.PictureBounds, reply.TakesMosaics = [2]int{format.Bounds.X, format.Bounds.Y}, format.TakesMosaics
 	}
 	return reply
 }

@@ -5,6 +5,7 @@ import (
 	"image"
 	"runtime"
 	"slices"
+	"time"
 	"unsafe"
 
 	"github.com/ebitengine/purego"
@@ -36,10 +37,12 @@ type conversion struct {
 
 type server struct {
 	*library
-	packet   *packet
-	frame    *frame
-	decoders map[uint64]*decoder
-	picture  []byte
+	packet *packet
+	// frame is the last picture of the current request, and spare receives the next.
+	frame, spare *frame
+	cpuTime      time.Duration // as of the last reply
+	decoders     map[uint64]*decoder
+	picture      []byte
 }
 
 // Serve answers decode.Request until the node closes the socket.
@@ -54,7 +57,8 @@ func newServer() (*server, error) {
 		return nil, err
 	}
 	return &server{
-		library: loaded, packet: loaded.allocatePacket(), frame: loaded.allocateFrame(), decoders: map[uint64]*decoder{},
+		library: loaded, packet: loaded.allocatePacket(), frame: loaded.allocateFrame(), spare: loaded.allocateFrame(),
+		decoders: map[uint64]*decoder{}, cpuTime: companion.ReadCPUTime(),
 	}, nil
 }
 
@@ -90,30 +94,29 @@ func (s *server) decodeFrames(request decode.Request, payload []byte) (reply dec
 	for _, id := range request.ClosedDecoders {
 		s.closeDecoder(id)
 	}
-	reply.LastShown = request.LastShown
 	active, err := s.getDecoder(request.Decoder, request.Codec)
 	if err != nil {
-		reply.FailedCount, reply.Error = len(request.Frames), err.Error()
-		return reply, nil
+		return decode.Reply{Error: err.Error()}, nil
 	}
+	hasPicture := false
 	for _, input := range request.Frames {
-		err := s.sendFrame(active, payload[:input.Size], input.Presentation)
+		if err := s.sendFrame(active, payload[:input.Size], input.Presentation); err != nil {
+			reply.Error = err.Error()
+		}
 		payload = payload[input.Size:]
 		for s.receivePicture(active) {
-			shown := clock.Time(s.frame.pts)
-			if !input.IsReplay && detector.StartsSlot(reply.LastShown, shown, request.SamplingPhase) {
-				picture, err = s.scalePicture(active, image.Pt(request.Width, request.Height))
-				reply.Presentation = shown
-			}
-			if !input.IsReplay {
-				reply.LastShown = shown
-			}
-			purego.SyscallN(s.unreferenceFrame, uintptr(unsafe.Pointer(s.frame)))
-		}
-		if err != nil {
-			reply.FailedCount, reply.Error = reply.FailedCount+1, err.Error()
+			hasPicture = true
 		}
 	}
+	if hasPicture && request.NeedsPicture {
+		reply.Presentation = clock.Time(s.frame.pts)
+		if picture, err = s.scalePicture(active, image.Pt(request.Width, request.Height)); err != nil {
+			reply.Error = err.Error()
+		}
+	}
+	purego.SyscallN(s.unreferenceFrame, uintptr(unsafe.Pointer(s.frame)))
+	cpuTime := companion.ReadCPUTime()
+	reply.CPUTime, s.cpuTime = cpuTime-s.cpuTime, cpuTime
 	return reply, picture
 }
 
@@ -131,9 +134,15 @@ func (s *server) sendFrame(active *decoder, data []byte, presentation clock.Time
 	return nil
 }
 
+// receivePicture replaces s.frame if the decoder has another picture.
 func (s *server) receivePicture(active *decoder) bool {
-	code, _, _ := purego.SyscallN(s.receiveFrame, active.context, uintptr(unsafe.Pointer(s.frame)))
-	return int32(code) >= 0
+	code, _, _ := purego.SyscallN(s.receiveFrame, active.context, uintptr(unsafe.Pointer(s.spare)))
+	if int32(code) < 0 {
+		return false
+	}
+	s.frame, s.spare = s.spare, s.frame
+	purego.SyscallN(s.unreferenceFrame, uintptr(unsafe.Pointer(s.spare)))
+	return true
 }
 
 // scalePicture converts s.frame to detector.Picture.Data.

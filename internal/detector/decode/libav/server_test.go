@@ -5,8 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/decode"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
@@ -22,10 +20,10 @@ func TestFullRangeStreamCreatesOneScaler(t *testing.T) {
 		scalerCount++
 		return createScaler(sourceWidth, sourceHeight, sourceFormat, width, height, format, flags, 0, 0, 0)
 	}
-	for slot := range clock.Time(3) {
-		_, picture := s.decodeFrames(decode.Request{Codec: media.H264, Width: 640, Height: 360, Frames: []decode.RequestFrame{
-			{Size: len(data), Presentation: (slot + 1) * clock.Time(detector.SlotDuration)},
-		}}, data)
+	for range 3 {
+		_, picture := s.decodeFrames(decode.Request{
+			Codec: media.H264, Width: 640, Height: 360, Frames: []decode.RequestFrame{{Size: len(data)}}, NeedsPicture: true,
+		}, data)
 		require.Len(t, picture, 640*360*3/2)
 	}
 	require.Equal(t, 1, scalerCount)

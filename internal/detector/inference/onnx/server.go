@@ -22,9 +22,11 @@ func Serve(modelPath, libraryPath string) error {
 			model = inference.NewModel(runner, request.Layout, "model file")
 		}
 		result := model.Detect(context.Background(),
-			[]detector.Input{{Data: payload, Zones: request.Zones, Options: request.Options}})[0]
-		bounds := model.GetPictureBounds()
-		reply := inference.Reply{Detections: result.Detections, PictureBounds: [2]int{bounds.X, bounds.Y}}
+			[]detector.Input{{Data: payload, Zones: request.Zones, Options: request.Options, IsMosaic: request.IsMosaic}})[0]
+		format := model.GetPictureFormat()
+		reply := inference.Reply{
+			Detections: result.Detections, PictureBounds: [2]int{format.Bounds.X, format.Bounds.Y}, TakesMosaics: format.TakesMosaics,
+		}
 		if result.Err != nil {
 			reply.Error = strings.ToValidUTF8(result.Err.Error(), "?")
 		}

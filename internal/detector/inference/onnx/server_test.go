@@ -99,7 +99,7 @@ func TestModelFileFindsPersonInCompanion(t *testing.T) {
 	config := inference.Config{ModelFile: writeModel(t, buildModel()), RuntimeLibrary: mediatest.GetONNXRuntime(t)}
 	model, err := inference.NewDetector(t.Context(), config, 2)
 	require.NoError(t, err)
-	require.Equal(t, image.Pt(inputLength, inputLength), model.GetPictureBounds())
+	require.Equal(t, image.Pt(inputLength, inputLength), model.GetPictureFormat().Bounds)
 	// The picture is black, with a blue square in the second column and the second row of the largest cells.
 	picture := detector.NewPicture(image.Pt(inputLength, inputLength/2))
 	for planeIndex, plane := range picture.GetPlanes() {

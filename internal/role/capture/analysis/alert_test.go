@@ -12,7 +12,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
-	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
@@ -68,7 +67,7 @@ func (l *testLane) analyzePictures(count int, scene mediatest.Scene) {
 	picture := scene.Render(nil)
 	for range count {
 		l.captureTime = l.captureTime.Add(slotDuration)
-		l.pictures.Emit(l.captureTime, picture)
+		l.pictures.Emit(l.captureTime, picture, false)
 		l.waitUntilAnalyzed()
 	}
 }
@@ -97,10 +96,11 @@ func TestModelSkipsUnchangedZonesAndKeepsStandingPerson(t *testing.T) {
 	lane.Update(camera)
 	lane.analyzePictures(10, mediatest.Scene{})
 	lane.analyzePictures(5, mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 0, 40, 100)}})
-	require.EqualValues(t, resultsPerChange, c.detectors[0].receivedCount.Load())
+	initialCount := c.detectors[0].receivedCount.Load()
+	require.LessOrEqual(t, initialCount, int64(settledCount))
 	onset := lane.captureTime.Add(slotDuration)
-	lane.analyzePictures(resultsPerChange+int(maxResultAge/slotDuration), occupiedScene)
-	require.EqualValues(t, 2*resultsPerChange+1, c.detectors[0].receivedCount.Load())
+	lane.analyzePictures(settledCount+int(5*time.Second/slotDuration), occupiedScene)
+	require.InDelta(t, initialCount+settledCount, c.detectors[0].receivedCount.Load(), 1, "the change, and one refresh")
 	require.Equal(t, onset.Add(3*time.Second), c.waitForEvents(cluster.EventAlert, 1)[0].Time)
 }
 
@@ -129,29 +129,12 @@ func TestOwnerReportsBlindCamera(t *testing.T) {
 	require.Equal(t, cluster.BlindCovered.GetMessage(), covered.GetStatus().Message)
 }
 
-func TestModelRunsWhileReportedObjectIsOutsideZones(t *testing.T) {
-	c := newTestCluster(t, 1)
-	lane := c.openLane(c.startDispatcher("capture-0"), "camera", cluster.DetectorInference)
-	camera := lane.camera
-	camera.Spec.Zones = []cluster.Zone{{{0, 0.81}, {0.3, 0.81}, {0.3, 1}, {0, 1}}} // Object A is at its edge.
-	lane.Update(camera)
-	lane.dispatcher.mutex.Lock()
-	inside := detector.Detection{Box: detector.Box{0.1, 0.62, 0.1, 0.2}}
-	lane.tracker.ObserveFrame(lane.captureTime, []tracking.Sighting{{Detection: inside}})
-	lane.dispatcher.mutex.Unlock()
-	lane.analyzePictures(resultsPerChange+1, occupiedScene)
-	lane.analyzePictures(11, mediatest.Scene{})
-	lane.dispatcher.mutex.Lock()
-	defer lane.dispatcher.mutex.Unlock()
-	require.Empty(t, lane.tracker.ListEnteredTracks(), "the departure changed no cell of the zone")
-}
-
 func TestAlertsOfOnePictureShareASnapshotThatEmitEncodes(t *testing.T) {
 	node := newSimulation(0).nodes[0]
 	lane := node.dispatcher.OpenLane(cluster.Camera{Owner: node.name, Spec: cluster.CameraSpec{Detector: cluster.DetectorMotion}})
 	scene := mediatest.Scene{}
 	for slot := range 4 {
-		lane.pictures.Emit(clock.Time(time.Hour+time.Duration(slot)*slotDuration), scene.Render(nil))
+		lane.pictures.Emit(clock.Time(time.Hour+time.Duration(slot)*slotDuration), scene.Render(nil), false)
 		scene.Objects = []image.Rectangle{image.Rect(100, 200, 140, 300), image.Rect(300, 200, 340, 300)}
 	}
 	require.EqualValues(t, 2, node.publisher.GetPosition())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
@@ -34,6 +35,7 @@ type backlogSample struct {
 	errorCount int
 	hasResult  bool
 	detections []detector.Detection
+	examined   *mosaic.Mosaic // in which detections are, or nil for the whole frame
 	// alertBoxes has the objects in this frame for which the lane has an alert, by its ID.
 	alertBoxes map[string]detector.Box
 }
@@ -65,7 +67,7 @@ func (l *Lane) deferSample(frame analysisFrame, now time.Time) {
 	if l.backlog == nil {
 		l.backlog = &backlog{
 			lane: l, startTime: frame.time, tracker: l.tracker.Clone(), alertObjects: map[string]*backlogObject{},
-			lastDetections: l.modelResult.detections,
+			lastDetections: l.planner.GetDetections(),
 		}
 		originals := l.tracker.ListEnteredTracks()
 		for index, track := range l.backlog.tracker.ListEnteredTracks() {
@@ -131,13 +133,13 @@ func (b *backlog) insertSample(sample *backlogSample) {
 	b.samples = slices.Insert(b.samples, index, sample)
 }
 
-func (b *backlog) receiveResult(sample *backlogSample, result detector.FrameResult, now time.Time) {
+func (b *backlog) receiveResult(sample *backlogSample, examined *mosaic.Mosaic, result detector.FrameResult, now time.Time) {
 	index := slices.Index(b.samples, sample)
 	if index < 0 {
 		return
 	}
 	if result.Error == "" {
-		sample.hasResult, sample.detections = true, result.Detections
+		sample.hasResult, sample.detections, sample.examined = true, result.Detections, examined
 	} else if sample.errorCount++; sample.errorCount == maxBacklogErrorCount {
 		b.removeSample(index)
 	}
@@ -189,7 +191,9 @@ func (b *backlog) trackSample(sample *backlogSample) {
 		b.lastFrame.data.Release()
 		b.lastFrame = sample.frame
 	}
-	if sample.hasResult {
+	if sample.examined != nil {
+		b.lastDetections, _ = sample.examined.MergeDetections(sample.detections, b.lastDetections)
+	} else if sample.hasResult {
 		b.lastDetections = sample.detections
 	}
 	entered := b.tracker.ObserveFrame(sample.frame.time, l.locateObjects(sample.frame, b.lastDetections))

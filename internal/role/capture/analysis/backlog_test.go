@@ -43,7 +43,7 @@ func (l *burstLane) offerFrames(frames string) {
 	for _, key := range frames {
 		l.captureTime = l.captureTime.Add(slotDuration)
 		if l.camera.Spec.Detector == cluster.DetectorInference {
-			l.pictures.Emit(l.captureTime, map[rune]mediatest.Scene{'A': occupiedScene}[key].Render(nil))
+			l.pictures.Emit(l.captureTime, map[rune]mediatest.Scene{'A': occupiedScene}[key].Render(nil), false)
 		}
 		l.dispatcher.mutex.Lock()
 		if l.camera.Spec.Detector == cluster.DetectorSynthetic {
@@ -63,7 +63,10 @@ func (l *burstLane) answerSomeRequests(t *testing.T, maxCount int) {
 		l.requestedAt = append(l.requestedAt, sent.frame.time)
 		result := new(testDetector).Detect(t.Context(), []detector.Input{{Data: sent.frame.data.Bytes}})[0]
 		sent.frame.data.Release()
-		l.connection.handleReply(detector.Reply{Window: 2, Results: []detector.FrameResult{{ID: sent.header.ID, Detections: result.Detections}}})
+		l.connection.handleReply(detector.Reply{
+			Window: 2, TakesMosaics: l.connection.credit.TakesMosaics,
+			Results: []detector.FrameResult{{ID: sent.header.ID, Detections: result.Detections}},
+		})
 		l.dispatcher.group.Wait()
 	}
 }
@@ -113,7 +116,7 @@ func TestBurstSendsNewestPictureFirstAndNoUnchangedOne(t *testing.T) {
 		lane.offerFrames("........AAAAAAAA........")
 		lane.answerRequests(t)
 		require.Contains(t, lane.requestedAt[:3], lane.captureTime)
-		require.Len(t, lane.requestedAt, 3*resultsPerChange+1)
+		require.Len(t, lane.requestedAt, 3*settledCount+1)
 		require.Len(t, lane.publisher.events, 1)
 		require.NotEmpty(t, lane.publisher.events[0].Snapshot)
 	})

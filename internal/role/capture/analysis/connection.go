@@ -16,6 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 )
 
 const (
@@ -157,6 +158,14 @@ func writeBatch(conn *rpc.FrameConn, batch []*request) error {
 	return detector.WriteRequests(conn, requests...)
 }
 
+// getMosaic returns nil if the detector examines the whole frame.
+func (r *request) getMosaic() *mosaic.Mosaic {
+	if r.header.IsMosaic {
+		return r.frame.mosaic
+	}
+	return nil
+}
+
 // convertFrame exchanges one reference to the frame for the bytes that the detect node takes.
 func (r *request) convertFrame() *bufferpool.Buffer {
 	if !r.frame.isPicture {
@@ -164,6 +173,10 @@ func (r *request) convertFrame() *bufferpool.Buffer {
 	}
 	defer r.frame.data.Release()
 	picture, _ := detector.ParsePicture(r.frame.data.Bytes) // Picture.Encode has made it.
+	if crops := r.getMosaic(); crops != nil {
+		picture = crops.Render(picture)
+		return picture.Encode(picture.Size)
+	}
 	bounds := picture.Size
 	if min(r.pictureBounds[0], r.pictureBounds[1]) > 0 {
 		bounds = image.Pt(min(r.pictureBounds[0], bounds.X), min(r.pictureBounds[1], bounds.Y))
@@ -186,7 +199,7 @@ func (c *connection) handleReply(reply detector.Reply) {
 		c.outstanding = slices.Delete(c.outstanding, index, index+1)
 		c.hasError = result.Error != ""
 		if latency := now.Sub(answered.sentAt); answered.backlog != nil {
-			answered.backlog.receiveResult(answered.sample, result, now)
+			answered.backlog.receiveResult(answered.sample, answered.getMosaic(), result, now)
 		} else if answered.lane == nil {
 			c.finishProbe(latency, now)
 		} else {
@@ -227,7 +240,7 @@ func (c *connection) hasCredit() bool { return c.isUsable() && len(c.outstanding
 // sendRequest never blocks, because sendQueue holds a full window.
 func (c *connection) sendRequest(next *request) {
 	c.outstanding, c.sentAt = append(c.outstanding, next), next.sentAt
-	next.pictureBounds = c.credit.PictureBounds
+	next.pictureBounds, next.header.IsMosaic = c.credit.PictureBounds, c.credit.TakesMosaics && next.frame.mosaic != nil
 	next.frame.data.Retain() // for the writer
 	c.sendQueue <- next
 }

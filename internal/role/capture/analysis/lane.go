@@ -11,13 +11,14 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/decode"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 	"github.com/faircam/faircam/internal/detector/tracking"
 	"github.com/faircam/faircam/internal/media"
 )
 
 // Reasons for skipping a frame. A decoder adds its own.
 const (
-	skipOverload        = "overload"   // above the camera's fair share
+	skipOverload        = detector.SkipOverload
 	skipSuperseded      = "superseded" // the next sample arrived before a detector had credit
 	skipDetectorTimeout = "detector_timeout"
 	skipDetectorLost    = "detector_lost"
@@ -32,10 +33,13 @@ const floorDueAfter = time.Second / cluster.MinSamplingFPS
 
 // analysisFrame owns one reference to its data. The zero value is no frame.
 type analysisFrame struct {
-	time      clock.Time
-	data      *bufferpool.Buffer
-	isPicture bool // data is an encoded detector.Picture, not a compressed frame
-	// isUnchanged is true if the zones look as in the resultsPerChange pictures before.
+	time         clock.Time
+	data         *bufferpool.Buffer
+	isPicture    bool // data is an encoded detector.Picture, not a compressed frame
+	isGuaranteed bool // see detector.Sink
+	// mosaic has the crops of a picture that a model with a variable input size examines.
+	mosaic *mosaic.Mosaic
+	// isUnchanged is true if the zones look as in the settledCount pictures before.
 	isUnchanged bool
 }
 
@@ -81,7 +85,7 @@ type Lane struct {
 	emittedAt     time.Time
 	resumedAt     time.Time // when the first frame after the last outage arrived
 	dispatchedAt  time.Time
-	modelResult   modelResult
+	planner       *mosaic.Planner
 	sceneCopy     sceneCopyState
 	blindCause    cluster.BlindCause // as of the last picture
 
@@ -135,8 +139,13 @@ func (l *Lane) CountDiscardedFrame() {
 // HasKeyframe reports whether analysis has had a frame to start from.
 func (l *Lane) HasKeyframe() bool { return l.hasKeyframe.Load() }
 
-// GetSamplingPhase returns the phase of detector.StartsSlot.
-func (l *Lane) GetSamplingPhase() time.Duration { return l.sampler.phase }
+// GetSamplingPhase returns the current phase of detector.StartsSlot.
+func (l *Lane) GetSamplingPhase() time.Duration {
+	if stream := l.stream.Load(); stream != nil {
+		return stream.GetSamplingPhase()
+	}
+	return l.sampler.phase
+}
 
 // Update applies a changed camera. Call it for a change of the owner too.
 func (l *Lane) Update(camera cluster.Camera) {
@@ -158,7 +167,7 @@ func (l *Lane) Update(camera cluster.Camera) {
 	if restarts {
 		l.leavePool()
 		l.tracker, l.lastResultID = tracking.NewTracker(tracking.MakeConfig(next)), d.lastRequestID
-		l.modelResult = modelResult{}
+		l.planner = mosaic.NewPlanner(next.Zones)
 		if next.Detector != cluster.DetectorMotion {
 			l.pool = d.getPool(next.Detector)
 			l.pool.laneCounts[camera.ID]++

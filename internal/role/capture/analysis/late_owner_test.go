@@ -77,7 +77,7 @@ func emitScene(lane *Lane, duration time.Duration, scene mediatest.Scene) {
 	scene.Render(nil).ScaleInto(picture)
 	for range duration / slotDuration {
 		time.Sleep(slotDuration)
-		lane.pictures.Emit(lane.dispatcher.config.Clock.Now(), picture)
+		lane.pictures.Emit(lane.dispatcher.config.Clock.Now(), picture, false)
 	}
 }
 

@@ -21,13 +21,25 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 	if previous := l.sampler.previousFrame; previous != 0 && frame.time.Sub(previous) >= minOutage {
 		l.resumedAt = now
 	}
-	decision := l.sampler.classifyFrame(frame.time, l.getSamplingRate(now))
-	if l.alerts.isSilent() && now.Sub(l.pool.saturatedAt) < silentBackoff {
+	var decision samplingDecision
+	if frame.isPicture {
+		decision = l.sampler.chargePicture(frame, l.getSamplingRate(now), l.getPictureCost(frame))
+	} else {
+		decision = l.sampler.classifyFrame(frame.time, l.getSamplingRate(now))
+	}
+	if l.isYielding(now) {
 		decision = betweenSamples
+	}
+	// Only a newer guaranteed sample replaces a waiting one, unless the backlog will take that at once.
+	isBurst := now.Sub(l.sampledAt) < maxBurstInterval
+	if l.due && l.mailbox.isGuaranteed && !frame.isGuaranteed && (!isBurst || now.Sub(l.pool.saturatedAt) < saturationHoldTime) {
+		frame.data.Release()
+		l.countSkips(skipOverload, 1)
+		return
 	}
 	reason := [...]string{betweenSamples: detector.NotSampled, aboveShare: skipOverload, sampled: skipSuperseded}[decision]
 	if decision == sampled {
-		if l.due && now.Sub(l.sampledAt) < maxBurstInterval && !l.hasTracked(l.mailbox) {
+		if l.due && isBurst && !l.hasTracked(l.mailbox) {
 			l.deferSample(l.mailbox, now)
 		}
 		l.sampledAt = now
@@ -65,14 +77,14 @@ func (l *Lane) scheduleMailbox(now time.Time) {
 	if !l.due || l.inFlight != nil {
 		return
 	}
-	l.queued = l.queued || l.pool.scheduler.TryPush(l.camera.ID, l, 1)
-	if now.Sub(l.dispatchedAt) >= floorDueAfter {
+	l.queued = l.queued || l.pool.scheduler.TryPush(l.camera.ID, l, l.pool.getCost(l.mailbox))
+	if l.mailbox.isGuaranteed || now.Sub(l.dispatchedAt) >= floorDueAfter {
 		l.pool.scheduler.Expedite(l.camera.ID)
 	}
 }
 
 func (l *Lane) finishRequest() {
-	l.pool.scheduler.Done(l.inFlight.ticket, l.inFlight.ticket.Cost)
+	l.pool.scheduler.Done(l.inFlight.ticket, l.pool.getCost(l.inFlight.frame))
 	l.inFlight = nil
 }
 
@@ -120,7 +132,9 @@ func (l *Lane) receiveResult(from *connection, answered *request, result detecto
 	})
 	if l.pool == from.pool && answered.header.ID > l.lastResultID && !l.hasTracked(answered.frame) {
 		l.lastResultID = answered.header.ID
-		l.modelResult.addResult(answered.frame.time, result.Detections)
+		if answered.frame.isPicture {
+			result.Detections = l.planner.ApplyResult(answered.frame.time, answered.getMosaic(), result.Detections)
+		}
 		l.applyDetections(answered.frame, result.Detections)
 	}
 }

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"image"
 	"reflect"
 	"slices"
 	"sync"
@@ -10,16 +11,19 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/blindness"
-	"github.com/faircam/faircam/internal/detector/inference"
+	"github.com/faircam/faircam/internal/detector/change"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 	"github.com/faircam/faircam/internal/detector/motion"
-	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
 const (
-	// The model sees resultsPerChange pictures after each change, and one every maxResultAge, because it can
-	// miss a person in any one picture.
-	resultsPerChange = 3
-	maxResultAge     = 5 * time.Second
+	// A runner covers at most twice reachFactor times their height between two keyframes. So if they cross a zone in
+	// that time, one keyframe shows them within that many heights of it, or within minReach pixels.
+	reachFactor, minReach = 2, 64
+	// quietDelay is the capture time after the last change within reach at which a lane needs only guaranteed samples.
+	quietDelay = detector.GuaranteedInterval - detector.SlotDuration/2
+	// settledCount pictures without a change need the model. The others have its result for those.
+	settledCount = 3
 )
 
 // pictureSink is the detector.Sink of a lane whose method needs decoded pictures.
@@ -30,31 +34,12 @@ type pictureSink struct {
 	mutex          sync.Mutex
 	spec           cluster.CameraSpec
 	blindness      blindness.Monitor
+	changes        *change.Detector
 	motion         motion.Analyzer
-	changes        *inference.ChangeDetector
-	unchangedCount int // pictures since the last change
+	background     mosaic.Background
+	activeAt       clock.Time // the last picture with a change or an object within reach
+	unchangedCount int        // pictures since the last change that needed the model
 	hasPicture     bool
-}
-
-// modelResult is the last result of a detect node.
-type modelResult struct {
-	captureTime clock.Time
-	detections  []detector.Detection
-	// changedAt is the last picture that differed in the zones. resultCount counts the results from it on.
-	changedAt   clock.Time
-	resultCount int
-}
-
-func (r *modelResult) addResult(captureTime clock.Time, detections []detector.Detection) {
-	r.captureTime, r.detections = captureTime, detections
-	if captureTime >= r.changedAt {
-		r.resultCount++
-	}
-}
-
-// isCurrent reports whether the result also describes the picture at captureTime.
-func (r *modelResult) isCurrent(captureTime clock.Time) bool {
-	return r.resultCount >= resultsPerChange && captureTime.Sub(r.captureTime).Abs() < maxResultAge
 }
 
 // configure runs under s.mutex. New zones accept the camera's current view, and any other change its direction.
@@ -68,70 +53,96 @@ func (s *pictureSink) configure(spec cluster.CameraSpec, restarts bool) {
 		s.motion = motion.Analyzer{}
 	}
 	if restarts {
-		s.changes = inference.NewChangeDetector(spec.Zones)
+		s.changes = change.NewDetector(nil)
 	}
 	s.spec = spec
 }
 
-// Emit implements detector.Sink.
-func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture) {
+// isWithinReach runs under s.mutex.
+func (s *pictureSink) isWithinReach(regions []image.Rectangle, size image.Point) bool {
+	return slices.ContainsFunc(regions, func(region image.Rectangle) bool {
+		return change.IsNearZones(region, max(reachFactor*region.Dy(), minReach), s.spec.Zones, size)
+	})
+}
+
+// HasChanged implements detector.Sink.
+func (s *pictureSink) HasChanged(picture detector.Picture) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	blindCause := s.blindness.ObservePicture(captureTime, picture)
+	return s.isWithinReach(s.changes.ComparePicture(picture), picture.Size)
+}
+
+// Emit implements detector.Sink.
+func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isGuaranteed bool) detector.Demand {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	blindCause, regions := s.blindness.ObservePicture(captureTime, picture), s.changes.ObservePicture(picture)
+	background := s.background
 	var detections []detector.Detection
-	var isChanged bool
-	if s.spec.Detector == cluster.DetectorMotion {
+	switch s.spec.Detector {
+	case cluster.DetectorMotion:
 		detections = s.motion.Analyze(picture, &s.spec, func(zone int) bool { return s.lane.isArmed(zone, captureTime) })
-	} else {
-		isChanged = s.changes.ObservePicture(picture)
+		for _, found := range detections { // motion counts the pictures for which an object rests.
+			regions = append(regions, found.Box.ToPixels(picture.Size))
+		}
+	case cluster.DetectorInference:
+		s.background.ObservePicture(captureTime, picture)
 	}
-	if s.unchangedCount++; isChanged {
-		s.unchangedCount = 0
+	if s.isWithinReach(regions, picture.Size) {
+		s.activeAt = captureTime
 	}
-	frame := analysisFrame{
-		time: captureTime, data: picture.Encode(picture.Size), isPicture: true, isUnchanged: s.unchangedCount >= resultsPerChange,
-	}
+	frame := analysisFrame{time: captureTime, data: picture.Encode(picture.Size), isPicture: true, isGuaranteed: isGuaranteed}
 	defer frame.data.Release()
 
-	l := s.lane
+	l, now := s.lane, time.Now()
 	l.dispatcher.mutex.Lock()
 	defer l.dispatcher.mutex.Unlock()
 	if l.closed || !isDecoded(s.spec.Detector) {
 		l.countSkips(skipReconfigured, 1)
-		return
+		return detector.DemandAll
 	}
 	l.blindCause, l.sceneCopy.isOutdated = blindCause, s.motion.IsCopyOutdated()
 	if !s.hasPicture {
 		s.hasPicture = true
 		l.inheritScenes()
 	}
-	if isChanged {
-		l.modelResult.changedAt, l.modelResult.resultCount = captureTime, 0
-	}
 	if l.pool != nil {
-		if l.due || l.inFlight != nil || !l.modelResult.isCurrent(captureTime) || l.hasStayOutsideZones() {
-			l.fillMailbox(frame.retain(), time.Now())
-			return
+		if s.unchangedCount++; l.planner.AddChanges(captureTime, picture.Size, regions) {
+			s.unchangedCount = 0
+		}
+		if l.due || l.inFlight != nil || !l.planner.IsCurrent(captureTime) {
+			frame.mosaic, frame.isUnchanged = l.planner.PlanMosaic(captureTime, background), s.unchangedCount >= settledCount
+			l.fillMailbox(frame.retain(), now)
+			return s.getDemand(captureTime, now)
 		}
 		// A late result of an earlier request must not follow this one.
-		detections, l.lastResultID, l.sampler.previousFrame = l.modelResult.detections, l.dispatcher.lastRequestID,
-			captureTime
+		detections, l.lastResultID = l.planner.GetDetections(), l.dispatcher.lastRequestID
 		l.discardMailbox(l.mailboxReason)
 		l.dispatcher.metrics.unchanged.Inc()
 	}
+	l.sampler.chargePicture(frame, l.getSamplingRate(now), l.getPictureCost(frame))
 	l.analyzedCount++
 	if !l.isSending { // The snapshots then count toward the camera's share of decoding.
 		l.isSending = true
 		defer l.flushOutbox()
 	}
 	l.applyDetections(frame, detections)
+	return s.getDemand(captureTime, now)
 }
 
-// hasStayOutsideZones reports whether an object's departure would end its stay without changing a cell of the zones.
-func (l *Lane) hasStayOutsideZones() bool {
-	return slices.ContainsFunc(l.tracker.ListEnteredTracks(), func(track *tracking.Track) bool {
-		return track.Detection.Zone == tracking.NoZone
-	})
+// getDemand runs under s.mutex and the dispatcher's.
+func (s *pictureSink) getDemand(captureTime clock.Time, now time.Time) detector.Demand {
+	isActive, hasShare := captureTime.Sub(s.activeAt).Abs() < quietDelay, s.lane.hasSpareShare(now)
+	switch {
+	case isActive && hasShare:
+		return detector.DemandAll
+	case isActive:
+		return detector.DemandDenied
+	case hasShare:
+		return detector.DemandOnChange
+	default:
+		return detector.DemandNone
+	}
 }
 
 // Skip implements detector.Sink.

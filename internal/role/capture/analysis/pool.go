@@ -25,6 +25,10 @@ const (
 	connectionTimeout = 5 * time.Second
 	// errorAvoidance is how long a lane prefers other connections after one returned an error.
 	errorAvoidance = 10 * time.Second
+	// A mosaic costs one for each costUnit pixels, which is the smallest crop. Any other frame costs one.
+	costUnit = 64 * 64
+	// costSmoothing is the number of requests over which their cost is averaged.
+	costSmoothing = 64
 )
 
 // pool schedules the lanes of one detection method onto its connections. The dispatcher's mutex protects it.
@@ -39,6 +43,8 @@ type pool struct {
 	isOverloaded bool
 	saturatedAt  time.Time
 	demandFPS    float64 // per usable connection
+	meanCost     float64 // of the recent requests
+	takesMosaics bool    // as of the last request
 	// lastHeader and lastFrame are what probes repeat: the last request that succeeded, or else the first one.
 	lastHeader detector.RequestHeader
 	lastFrame  analysisFrame
@@ -48,9 +54,17 @@ type pool struct {
 
 func newPool(dispatcher *Dispatcher, detector cluster.Detector) *pool {
 	return &pool{
-		dispatcher: dispatcher, detector: detector, laneCounts: map[string]int{},
+		dispatcher: dispatcher, detector: detector, laneCounts: map[string]int{}, meanCost: 1,
 		scheduler: fairqueue.NewScheduler[*Lane](fairqueue.Config{Policy: dispatcher.config.Scheduler}),
 	}
+}
+
+// getCost returns what DRR charges for a frame.
+func (p *pool) getCost(frame analysisFrame) int64 {
+	if frame.mosaic == nil || !p.takesMosaics {
+		return 1
+	}
+	return int64(max(frame.mosaic.CountPixels()/costUnit, 1))
 }
 
 func (p *pool) configureFlow(camera cluster.Camera) {
@@ -125,6 +139,8 @@ func (p *pool) dispatchFrames(now time.Time) {
 				target = other
 			}
 		}
+		p.takesMosaics = target.credit.TakesMosaics
+		p.meanCost += (float64(p.getCost(lane.mailbox)) - p.meanCost) / costSmoothing
 		target.sendRequest(p.takeMailbox(ticket, now))
 	}
 	p.dispatchBacklog(now)

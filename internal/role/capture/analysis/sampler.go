@@ -50,3 +50,22 @@ func (s *sampler) classifyFrame(captureTime clock.Time, rateFPS float64) samplin
 	_, s.credit = math.Modf(s.credit)
 	return sampled
 }
+
+// maxCredit lets a quiet camera save its share for one second at the full rate.
+const maxCredit = cluster.MaxSamplingFPS
+
+// chargePicture takes a sample that a decoder has selected. cost is in samples. A guaranteed one is never refused, and
+// leaves a debt of at most one second.
+func (s *sampler) chargePicture(frame analysisFrame, rateFPS, cost float64) samplingDecision {
+	s.credit = min(s.credit+frame.time.Sub(s.previousFrame).Abs().Seconds()*rateFPS, maxCredit)
+	s.previousFrame = frame.time
+	switch {
+	case rateFPS >= cluster.MaxSamplingFPS:
+		s.credit = 1
+	case frame.isGuaranteed || s.credit > 0:
+		s.credit = max(s.credit-cost, -rateFPS)
+	default:
+		return aboveShare
+	}
+	return sampled
+}

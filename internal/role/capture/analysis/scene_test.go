@@ -86,7 +86,7 @@ func TestNewOwnerAlertsOnAbsorbedPersonAtRearming(t *testing.T) {
 		scene.Render(nil).ScaleInto(picture)
 		for range duration / slotDuration {
 			lane.captureTime = lane.captureTime.Add(slotDuration)
-			lane.pictures.Emit(lane.captureTime, picture)
+			lane.pictures.Emit(lane.captureTime, picture, false)
 		}
 	}
 	for _, hasCrashed := range []bool{false, true} {

@@ -47,7 +47,37 @@ func (d *Dispatcher) SetCPUHeadroom(fraction float64) {
 
 func (l *Lane) isResumed(now time.Time) bool { return now.Sub(l.resumedAt) < resumedPeriod }
 
+// lowerShare applies SetCPUHeadroom to a sampling share.
+func (d *Dispatcher) lowerShare(share float64) float64 {
+	share = cmp.Or(min(share, cluster.MaxSamplingFPS), cluster.MaxSamplingFPS)
+	return share - d.cpuShortage*(share-cluster.MinSamplingShare)
+}
+
+// isYielding reports whether the lane leaves the detectors to those that publish alerts.
+func (l *Lane) isYielding(now time.Time) bool {
+	return l.pool != nil && l.alerts.isSilent() && now.Sub(l.pool.saturatedAt) < silentBackoff
+}
+
+// hasSpareShare reports whether the camera's share covers a sample beyond the guaranteed ones.
+func (l *Lane) hasSpareShare(now time.Time) bool { return l.sampler.credit >= 1 && !l.isYielding(now) }
+
+// getPictureCost returns the part of a camera's share that a sample uses. A share of the detectors is a budget of
+// pixels, so small crops cost less than the mean sample. A share of this node's CPU is a budget of pictures.
+func (l *Lane) getPictureCost(frame analysisFrame) float64 {
+	switch {
+	case l.pool == nil || l.dispatcher.cpuShortage > 0:
+		return 1
+	case frame.mosaic == nil:
+		return 0
+	default:
+		return float64(l.pool.getCost(frame)) / l.pool.meanCost
+	}
+}
+
 func (l *Lane) getSamplingRate(now time.Time) float64 {
+	if l.pool == nil {
+		return cluster.ComputeSamplingRate(l.dispatcher.lowerShare(cluster.MaxSamplingFPS), l.camera.Spec.Priority)
+	}
 	if l.isResumed(now) {
 		return cluster.ComputeSamplingRate(l.pool.shares.resumed, l.camera.Spec.Priority)
 	}
@@ -83,9 +113,8 @@ func (p *pool) updateShare(share float64, now time.Time) {
 	if now.Sub(p.saturatedAt) >= saturationHoldTime {
 		share = cluster.MaxSamplingFPS
 	}
-	if shortage := p.dispatcher.cpuShortage; shortage > 0 {
-		share, p.saturatedAt = cmp.Or(min(share, cluster.MaxSamplingFPS), cluster.MaxSamplingFPS), now
-		share -= shortage * (share - cluster.MinSamplingShare)
+	if p.dispatcher.cpuShortage > 0 {
+		share, p.saturatedAt = p.dispatcher.lowerShare(share), now
 	}
 	lanes := p.countLanes(now)
 	p.isOverloaded, p.shares = share < cluster.MaxSamplingFPS, divideShare(share, lanes)

@@ -45,9 +45,10 @@ type Options struct {
 	// not for analysis. See journal/rtsp-receive-loop.md.
 	BatchReads bool
 	// A non-zero SamplingInterval says that only the first frame of each slot is urgent. Slots start where
-	// capture time plus SamplingPhase is a multiple of the interval. The socket is then read when that
+	// capture time plus GetSamplingPhase is a multiple of the interval. The socket is then read when that
 	// frame is due, which delays it by at most 2 ms plus one tick and saves the wakeups for the others.
-	SamplingInterval, SamplingPhase time.Duration
+	SamplingInterval time.Duration
+	GetSamplingPhase func() time.Duration
 	// CoreCount, unless zero, is the node's. Below four cores the tick is longer than 4 ms, up to 16 ms.
 	CoreCount int
 	// GetUrgentTime, unless nil, returns the capture time of the next frame that must not wait longer than BatchReads

@@ -37,7 +37,8 @@ var readModes = map[string]func(*Options){
 	"immediate": func(*Options) {},
 	"batched":   func(options *Options) { options.BatchReads = true },
 	"sampled": func(options *Options) {
-		options.SamplingInterval, options.SamplingPhase = samplingInterval, getSamplingPhase(options.URL)
+		phase := getSamplingPhase(options.URL)
+		options.SamplingInterval, options.GetSamplingPhase = samplingInterval, func() time.Duration { return phase }
 	},
 }
 

@@ -24,15 +24,16 @@ const (
 
 // readSchedule decides when a session reads its socket. Wakeups cost far more than bytes.
 type readSchedule struct {
-	batchReads                      bool
-	batchSize                       int // bytes in the latest batch
-	samplingInterval, samplingPhase time.Duration
-	getUrgentTime                   func() clock.Time
+	batchReads       bool
+	batchSize        int // bytes in the latest batch
+	samplingInterval time.Duration
+	getSamplingPhase func() time.Duration
+	getUrgentTime    func() clock.Time
 }
 
 func newReadSchedule(options Options) readSchedule {
 	return readSchedule{
-		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, samplingPhase: options.SamplingPhase,
+		batchReads: options.BatchReads, samplingInterval: options.SamplingInterval, getSamplingPhase: options.GetSamplingPhase,
 		getUrgentTime: options.GetUrgentTime,
 	}
 }
@@ -69,7 +70,7 @@ func (s *readSchedule) getTimeToNextBatch(now clock.Time) time.Duration {
 func (s *readSchedule) predictSampleTime(recentTimes [3]clock.Time) clock.Time {
 	const tolerance = 200 * time.Microsecond
 	newest, interval := recentTimes[0], recentTimes[0].Sub(recentTimes[1])
-	untilSlot := getTimeToNextMultiple(newest.Add(s.samplingPhase), s.samplingInterval)
+	untilSlot := getTimeToNextMultiple(newest.Add(s.getSamplingPhase()), s.samplingInterval)
 	if interval <= 0 || (interval-recentTimes[1].Sub(recentTimes[2])).Abs() > tolerance {
 		return newest.Add(untilSlot)
 	}

@@ -33,7 +33,7 @@ func TestSampledFrameIsReadAtTheFirstTickAfterItsArrival(t *testing.T) {
 		for getSlot(sample) == getSlot(newest) {
 			sample = sample.Add(interval)
 		}
-		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, SamplingPhase: phase})
+		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, GetSamplingPhase: func() time.Duration { return phase }})
 		recentTimes := [3]clock.Time{newest, newest.Add(-interval), newest.Add(-2 * interval)}
 		now, arrival, earlyReadCount := newest, sample.Add(sampleTransitTime+lateness), 0
 		for now < arrival {
