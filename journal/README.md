@@ -23,6 +23,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Cameras that deviate](camera-deviations.md)
 - [The memory of a capture node that cannot send](capture-memory.md)
 - [Capture time](capture-time.md)
+- [Storing every frame, and marking what is unknown](unverified-video.md)
 - [Deriving gaps and their causes](gap-causes.md)
 - [Finding a camera's gap events](gap-event-location.md)
 - [Joins are proved or listed](joins.md)

@@ -22,6 +22,7 @@ type CameraSpec struct {
 	ZoneSettings []ZoneSettings    `json:"zone_settings,omitempty" doc:"Names and schedules, by zone index."`
 	// TLSFingerprint pins a self-signed certificate.
 	TLSFingerprint string `json:"tls_fingerprint,omitempty" doc:"Hex SHA-256 of an rtsps camera's certificate. Without it the certificate must be trusted by the system."`
+	IntraRefresh   *bool  `json:"intra_refresh,omitempty" doc:"True if the camera uses intra refresh without recovery points, and so sends no keyframes. Default false."`
 }
 
 // Zone is a polygon of [x, y] points in 0..1.

@@ -16,6 +16,7 @@ type Segment struct {
 	Machines []string  `json:"machines" doc:"The machines that are known to hold a copy."`
 	// TimeErrorMillis is segment.AssumedTimeError for a segment that has no stored time error.
 	TimeErrorMillis int64 `json:"time_error_ms" doc:"Each frame was captured at its stored time, or up to this many milliseconds earlier."`
+	Unverified      bool  `json:"unverified,omitempty" doc:"True if frames that these refer to may be missing, so that the pictures may be damaged."`
 	// AcknowledgedAt is set in segment events only.
 	AcknowledgedAt *time.Time `json:"acknowledged_at,omitempty"`
 }
@@ -38,11 +39,12 @@ type Interval struct {
 // Timeline is everything that happened to one camera in an interval.
 type Timeline struct {
 	Interval
-	Recorded  []Interval `json:"recorded"`
-	Gaps      []Gap      `json:"gaps"`
-	NextStart *time.Time `json:"next_start,omitempty" doc:"Set when recorded and gaps stop at this time because of recorded_limit. Request the rest with it as start."`
-	Holds     []Hold     `json:"holds"`
-	Alerts    []Alert    `json:"alerts" doc:"Newest first."`
+	Recorded   []Interval `json:"recorded"`
+	Gaps       []Gap      `json:"gaps"`
+	Unverified []Interval `json:"unverified,omitempty" doc:"The parts of recorded whose pictures may be damaged: from a jump in time that may hide discarded frames, to the next keyframe."`
+	NextStart  *time.Time `json:"next_start,omitempty" doc:"Set when recorded and gaps stop at this time because of recorded_limit. Request the rest with it as start."`
+	Holds      []Hold     `json:"holds"`
+	Alerts     []Alert    `json:"alerts" doc:"Newest first."`
 	// AlertsTruncated is true when the interval has older alerts than those in Alerts.
 	AlertsTruncated bool `json:"alerts_truncated"`
 }

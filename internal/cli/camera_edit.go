@@ -30,6 +30,7 @@ type cameraAddCommand struct {
 	MinObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame below which an object is no intrusion. 0 is the detector's default."`
 	MaxObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame above which an object, such as a train, is no intrusion. 0 is no limit."`
 	TLSFingerprint *string  `name:"tls-fingerprint" placeholder:"HEX" help:"SHA-256 of an rtsps camera's self-signed certificate."`
+	IntraRefresh   *bool    `negatable:"" help:"The camera uses intra refresh without recovery points, and so sends no keyframes."`
 }
 
 func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
@@ -67,6 +68,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)
 	setIfGiven(&spec.TLSFingerprint, c.TLSFingerprint)
+	spec.IntraRefresh = cmp.Or(c.IntraRefresh, spec.IntraRefresh)
 	verb, precondition := "Updated", apiclient.RequireETag(camera.ETag)
 	if isNew {
 		precondition = apiclient.RequireAbsence()

@@ -131,6 +131,10 @@ func printManifest(manifest evidence.Manifest) error {
 			" ", fmt.Sprintf("%s for %s: %s", formatValue(gap.Start), formatDuration(gap.End.Sub(gap.Start)), gap.Cause),
 		})
 	}
+	for _, video := range manifest.Unverified {
+		rows = append(rows, []any{"Unverified", fmt.Sprintf("%s for %s: the camera may have discarded frames, which damages pictures",
+			formatValue(video.Start), formatDuration(video.End.Sub(video.Start)))})
+	}
 	return printRows(rows)
 }
 

@@ -69,7 +69,9 @@ type CameraSpec struct {
 	Detector       Detector         `cbor:"Detector"`
 	Zones          []Zone           `cbor:"Zones"` // empty means one zone, index 0, that covers the frame
 	Detection      DetectionOptions `cbor:"Detection"`
-	ZoneSettings   []ZoneSettings   `cbor:"ZoneSettings,omitempty"` // by zone index; may be shorter than Zones
+	// IntraRefresh declares whether the streams use intra refresh without recovery points. See GetRefreshMode for nil.
+	IntraRefresh *bool          `cbor:"IntraRefresh,omitempty" since:"3" api:"intra_refresh"`
+	ZoneSettings []ZoneSettings `cbor:"ZoneSettings,omitempty"` // by zone index; may be shorter than Zones
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.
@@ -87,6 +89,8 @@ type Camera struct {
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`
 	RemovedAt  clock.Time       `cbor:"RemovedAt"`
 	Removals   []clock.Interval `cbor:"Removals"`
+	// AdmissionVersion is the cluster version at AdmittedAt, or zero before FormatVersion3.
+	AdmissionVersion int `cbor:"AdmissionVersion,omitempty"`
 	// MainURLChanges has the times of the latest changes of Spec.MainURL, oldest first.
 	MainURLChanges []clock.Time `cbor:"MainURLChanges,omitempty"`
 	// SiteHistory lists the sites before Spec.Site, oldest first.

@@ -56,6 +56,8 @@ type Frame struct {
 	PresentationOffset time.Duration
 	// Keyframe is true when decoding can start at this frame.
 	Keyframe bool
+	// IsUnverified is true if frames that this one refers to may be missing. It is stored in segment.Header.
+	IsUnverified bool
 	// Data holds the camera's NAL units unchanged, each after a 4-byte big-endian length.
 	Data []byte
 	// Parameters are the parameter sets in force for this frame. It is never nil.

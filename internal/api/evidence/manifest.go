@@ -46,8 +46,10 @@ type Manifest struct {
 	api.Interval
 	Video Video `json:"video"`
 	// Recorded is the video in the file.
-	Recorded   []api.Interval `json:"recorded"`
-	Gaps       []Gap          `json:"gaps"`
+	Recorded []api.Interval `json:"recorded"`
+	Gaps     []Gap          `json:"gaps"`
+	// Unverified is the video in the file whose pictures may be damaged, because the camera may have discarded frames.
+	Unverified []api.Interval `json:"unverified,omitempty"`
 	ExportedAt time.Time      `json:"exported_at"`
 	ExportedBy string         `json:"exported_by"`
 	Gateway    string         `json:"gateway"`

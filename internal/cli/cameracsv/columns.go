@@ -61,6 +61,12 @@ var columns = []column{
 		return formatList(c.ZoneSettings)
 	}},
 	newTextColumn("tls_fingerprint", func(c *fields) *string { return &c.TLSFingerprint }),
+	{name: "intra_refresh", parse: parseIntraRefresh, format: func(c *fields) string {
+		if c.IntraRefresh == nil {
+			return ""
+		}
+		return strconv.FormatBool(*c.IntraRefresh)
+	}},
 }
 
 var (
@@ -135,6 +141,20 @@ func newNumberColumn[T int | float64](name string, minimum, maximum float64, get
 		}
 		return strconv.FormatFloat(float64(*getField(camera)), 'f', -1, 64)
 	}}
+}
+
+func parseIntraRefresh(camera *fields, text string) error {
+	switch strings.ToLower(text) {
+	case "":
+		camera.IntraRefresh = nil
+	case "true", "yes", "1":
+		camera.IntraRefresh = new(true)
+	case "false", "no", "0":
+		camera.IntraRefresh = new(false)
+	default:
+		return errors.New("use true or false, or leave it empty for the default")
+	}
+	return nil
 }
 
 // parsePassword keeps the stored password for an empty cell.

@@ -29,10 +29,11 @@ type StatusRequest struct {
 
 // ProbeRequest names a stream.
 type ProbeRequest struct {
-	URL            string `cbor:"URL"`
-	Username       string `cbor:"Username"`
-	Password       string `cbor:"Password"`
-	TLSFingerprint string `cbor:"TLSFingerprint"`
+	URL            string              `cbor:"URL"`
+	Username       string              `cbor:"Username"`
+	Password       string              `cbor:"Password"`
+	TLSFingerprint string              `cbor:"TLSFingerprint"`
+	RefreshMode    cluster.RefreshMode `cbor:"RefreshMode,omitempty"`
 }
 
 // ProbeResult describes a stream, or why it does not work.

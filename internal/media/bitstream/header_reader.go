@@ -2,11 +2,8 @@ package bitstream
 
 import "github.com/bluenviron/mediacommon/v2/pkg/bits"
 
-const (
-	// referenceFieldsSize covers a slice header up to its references, and maxHeaderSize one with the entry points of 4K.
-	referenceFieldsSize = 48
-	maxHeaderSize       = 256
-)
+// maxHeaderSize covers a slice header up to its references.
+const maxHeaderSize = 48
 
 // headerReader reads the start of a NAL unit without allocating. Its results are meaningless once isInvalid is set.
 type headerReader struct {
@@ -15,8 +12,8 @@ type headerReader struct {
 	isInvalid      bool
 }
 
-func (r *headerReader) load(nalUnit []byte, maxSize int) {
-	for index, value := range nalUnit[:min(len(nalUnit), maxSize)] {
+func (r *headerReader) load(nalUnit []byte) {
+	for index, value := range nalUnit[:min(len(nalUnit), maxHeaderSize)] {
 		if !isEmulationPrevention(nalUnit, index) {
 			r.data[r.size] = value
 			r.size++
@@ -37,21 +34,6 @@ func (r *headerReader) readGolomb() uint32 {
 	value, err := bits.ReadGolombUnsigned(r.data[:r.size], &r.position)
 	r.isInvalid = r.isInvalid || err != nil
 	return value
-}
-
-func (r *headerReader) readFlag() bool { return r.readBits(1) == 1 }
-
-func (r *headerReader) readSignedGolomb() int {
-	code := int(r.readGolomb())
-	if code%2 == 0 {
-		return -code / 2
-	}
-	return (code + 1) / 2
-}
-
-func (r *headerReader) skipBits(count uint32) {
-	r.isInvalid = r.isInvalid || int(count) > 8*r.size-r.position
-	r.position = min(r.position+int(count), 8*r.size)
 }
 
 func (r *headerReader) skipGolombs(count uint32) {

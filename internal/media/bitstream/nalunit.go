@@ -98,7 +98,7 @@ func IsRecoveryPoint(codec media.Codec, nalUnit []byte) bool {
 // GetPPSID returns the identifiers of a picture parameter set and of its SPS, or false if the first is malformed.
 func GetPPSID(codec media.Codec, nalUnit []byte) (id, spsID uint8, isValid bool) {
 	var r headerReader
-	r.load(nalUnit, referenceFieldsSize)
+	r.load(nalUnit)
 	r.readBits(8 * GetHeaderSize(codec))
 	value := r.readGolomb()
 	isValid = !r.isInvalid && value <= 255
@@ -108,7 +108,7 @@ func GetPPSID(codec media.Codec, nalUnit []byte) (id, spsID uint8, isValid bool)
 // GetSlicePPSID returns the identifier of the PPS of a picture's first slice, or false if it is malformed.
 func GetSlicePPSID(codec media.Codec, slice []byte) (uint8, bool) {
 	var r headerReader
-	r.load(slice, referenceFieldsSize)
+	r.load(slice)
 	r.readBits(8 * GetHeaderSize(codec))
 	switch {
 	case codec == media.H264:

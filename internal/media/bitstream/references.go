@@ -28,9 +28,30 @@ type ReferenceTracker struct {
 	// kept has the order counts of the H.265 pictures that the next one may refer to.
 	kept       []uint32
 	references []reference
-	idrIDs     [3]uint32 // idr_pic_id of the latest H.264 IDR pictures, newest first
-	// h264OrderCount is the last picture's pic_order_cnt_lsb.
-	h264OrderCount uint32
+}
+
+// h265PPS has the fields of a picture parameter set (H.265 section 7.3.2.3) that precede a slice's references.
+type h265PPS struct {
+	extraHeaderBitCount int
+	hasOutputFlag       bool
+}
+
+func parseH265PPS(set []byte) (id uint32, pps h265PPS, isValid bool) {
+	var r headerReader
+	r.load(set)
+	r.readBits(16)
+	id = r.readGolomb()
+	r.readGolomb() // pps_seq_parameter_set_id
+	r.readBits(1)  // dependent_slice_segments_enabled_flag
+	pps.hasOutputFlag, pps.extraHeaderBitCount = r.readBits(1) == 1, int(r.readBits(3))
+	return id, pps, !r.isInvalid
+}
+
+// h265Slice has the start of a slice header.
+type h265Slice struct {
+	unitType   h265.NALUType
+	orderCount uint32
+	references []reference
 }
 
 // reference is an entry of a short-term reference picture set.
@@ -65,21 +86,9 @@ func (t *ReferenceTracker) SetParameterSet(codec media.Codec, set []byte) {
 // GetPeriod returns the number of pictures after which the counter repeats. A loss of a multiple of it does not show.
 func (t *ReferenceTracker) GetPeriod() uint32 { return 1 << t.getCounterBitCount() }
 
-// GetDisplayIndex returns the last picture's index in display order, in frames modulo period. It restarts at each IDR
-// picture. period is zero if the stream does not state that order.
-func (t *ReferenceTracker) GetDisplayIndex() (index, period int64) {
-	switch {
-	case !t.isKnown:
-	case t.h264SPS != nil && t.h264SPS.PicOrderCntType == 0 && t.h264SPS.FrameMbsOnlyFlag: // It counts fields.
-		return int64(t.h264OrderCount / 2), 1 << (t.getH264OrderBitCount() - 1)
-	case t.h265SPS != nil:
-		return int64(t.counter), int64(t.GetPeriod())
-	}
-	return 0, 0
-}
-
-func (t *ReferenceTracker) getH264OrderBitCount() int {
-	return 4 + int(min(t.h264SPS.Log2MaxPicOrderCntLsbMinus4, maxExtraBitCount))
+// GetCounter returns the counter of the last picture, which is zero at an IDR picture, or false if it is unknown.
+func (t *ReferenceTracker) GetCounter() (counter uint32, isKnown bool) {
+	return t.counter, t.isKnown && (t.h264SPS != nil || t.h265SPS != nil)
 }
 
 func (t *ReferenceTracker) getCounterBitCount() int {
@@ -97,7 +106,7 @@ func (t *ReferenceTracker) getCounterBitCount() int {
 // missing since the previous call.
 func (t *ReferenceTracker) ObservePicture(slice []byte) (isMissing bool) {
 	var header headerReader
-	header.load(slice, referenceFieldsSize)
+	header.load(slice)
 	switch {
 	case t.h264SPS != nil:
 		isMissing = t.observeH264(&header)
@@ -106,19 +115,6 @@ func (t *ReferenceTracker) ObservePicture(slice []byte) (isMissing bool) {
 	}
 	isMissing, t.isKnown = isMissing && t.isKnown && !header.isInvalid, !header.isInvalid
 	return isMissing
-}
-
-// HasSkippedIDR reports whether the latest IDR picture breaks the sequence of idr_pic_id, which H.264 encoders
-// alternate or increment.
-func (t *ReferenceTracker) HasSkippedIDR() bool {
-	latest, previous, earlier := t.idrIDs[0], t.idrIDs[1], t.idrIDs[2]
-	return previous != earlier && latest == previous || previous == earlier+1 && latest > previous+1
-}
-
-// ExcludesSkippedIDRs reports whether idr_pic_id shows that count IDR pictures were not lost before the latest one.
-func (t *ReferenceTracker) ExcludesSkippedIDRs(count int64) bool {
-	latest, previous, earlier := t.idrIDs[0], t.idrIDs[1], t.idrIDs[2]
-	return latest == earlier && latest != previous && count%2 == 1 || previous == earlier+1 && latest == previous+1
 }
 
 func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
@@ -131,12 +127,6 @@ func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
 	}
 	frameNumber := header.readBits(t.getCounterBitCount())
 	isField := !t.h264SPS.FrameMbsOnlyFlag && header.readBits(1) == 1
-	if isIDR && !isField {
-		t.idrIDs = [3]uint32{header.readGolomb(), t.idrIDs[0], t.idrIDs[1]}
-	}
-	if t.h264SPS.PicOrderCntType == 0 && t.h264SPS.FrameMbsOnlyFlag {
-		t.h264OrderCount = header.readBits(t.getH264OrderBitCount())
-	}
 	advance := (frameNumber - t.counter) % t.GetPeriod()
 	if t.counter = frameNumber; !isReference {
 		t.counter -= min(advance, 1)
@@ -146,17 +136,16 @@ func (t *ReferenceTracker) observeH264(header *headerReader) (isMissing bool) {
 
 // readH265Header reads a picture's first slice header up to its short-term references, which it appends to references.
 func (t *ReferenceTracker) readH265Header(header *headerReader, references []reference) h265Slice {
-	slice := h265Slice{sps: t.h265SPS, unitType: h265.NALUType(header.readBits(7)), references: references}
+	slice := h265Slice{unitType: h265.NALUType(header.readBits(7)), references: references}
 	header.readBits(10) // the rest of the NAL unit header, and first_slice_segment_in_pic_flag
 	if slice.unitType >= h265.NALUType_BLA_W_LP {
 		header.readBits(1)
 	}
-	var found bool
-	slice.pps, found = t.h265PPS[header.readGolomb()]
+	pps, found := t.h265PPS[header.readGolomb()]
 	header.isInvalid = header.isInvalid || !found
-	header.readBits(slice.pps.extraHeaderBitCount)
-	slice.sliceType = header.readGolomb()
-	if slice.pps.hasOutputFlag {
+	header.readBits(pps.extraHeaderBitCount)
+	header.readGolomb() // slice_type
+	if pps.hasOutputFlag {
 		header.readBits(1)
 	}
 	if t.h265SPS.SeparateColourPlaneFlag {

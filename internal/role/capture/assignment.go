@@ -71,6 +71,8 @@ func (a *assignment) setLastMove(move cluster.Move) {
 func (a *assignment) getCamera() *cluster.Camera { return a.camera.Load() }
 func (a *assignment) getHistory() roleHistory    { return a.history.load() }
 
+func (a *assignment) getRefreshMode() cluster.RefreshMode { return a.getCamera().GetRefreshMode() }
+
 func (a *assignment) isOwner() bool     { return a.getCamera().Owner == a.nodeName }
 func (a *assignment) isStandby() bool   { return a.getCamera().Standby == a.nodeName }
 func (a *assignment) isCandidate() bool { return a.getCamera().Candidate == a.nodeName }

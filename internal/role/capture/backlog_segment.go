@@ -235,7 +235,7 @@ func (e *backlogSegment) buildPart(body *bufferpool.Buffer, part storedPart, tim
 		}
 		result = builder.Finish(e.Camera, part.Interval)
 	}
-	result.Start, result.End = part.Start, part.End
+	result.Start, result.End, result.IsUnverified = part.Start, part.End, e.IsUnverified
 	result.SetTimeError(timeError)
 	result.Provenance.SourceStart = e.sourceStart
 	if p := &result.Provenance; part.to == len(e.frames) && e.next.KeyframeHash != 0 {

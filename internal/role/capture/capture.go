@@ -64,6 +64,7 @@ type controlClient interface {
 	FetchCamera(ctx context.Context, id string) (cluster.Camera, error)
 	GetNode(name string) (cluster.Node, bool)
 	HasSuccessor() bool
+	HasClusterVersion(version int) bool
 	GetSlowMachine() string
 	IsDiskSpaceShort() bool
 	Subscribe() *controlclient.Subscription

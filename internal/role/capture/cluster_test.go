@@ -278,3 +278,5 @@ func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, s
 		max(stored.End.Sub(c.origin), 0))
 	return stored, nil
 }
+
+func (c *testControl) HasClusterVersion(int) bool { return true }

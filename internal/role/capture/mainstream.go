@@ -50,6 +50,8 @@ func (m *mainStream) run(ctx context.Context, source streamSource) {
 	// Only the frame that ends a segment affects the recording lag.
 	options.BatchReads, options.GetUrgentTime = true, m.reception.segmenter.predictSegmentEnd
 	options.CameraClock, options.IsWatched, options.IsRecording = &m.dialer.cameraClock, m.feed.HasViewers, true
+	options.GetRefreshMode = m.assignment.getRefreshMode
+	options.CanMarkFrames = func() bool { return m.control.HasClusterVersion(cluster.FormatVersion3) }
 	m.source = mainSource{client: rtsp.NewClient(options)}
 	defer m.source.client.Close()
 	m.reception.state.update(func(state *receptionState) { state.client = m.source.client })

@@ -188,10 +188,7 @@ func (o *gapObserver) describeOpenGap(now clock.Time) gapState {
 		o.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
 		return gap
 	}
-	message := "the camera sends no new, complete frame"
-	if session.getProgress().IsHoldingFrames() {
-		message = "the camera paused or discarded frames: its video is buffered until a keyframe shows which"
-	}
+	const message = "the camera sends no new, complete frame"
 	return gapState{Gap: cluster.Gap{Cause: cluster.CauseCameraStalled, Message: message}, since: videoEnd}
 }
 

@@ -44,7 +44,6 @@ func (s receptionState) getProgress() rtsp.Progress {
 }
 
 func (r *reception) getState() receptionState      { return r.state.load() }
-func (r *reception) getProgress() rtsp.Progress    { return r.getState().getProgress() }
 func (r *reception) getStreamingSince() clock.Time { return r.getState().streamingSince }
 func (r *reception) isStreaming() bool             { return r.getStreamingSince() != 0 }
 

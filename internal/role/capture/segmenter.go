@@ -39,12 +39,13 @@ type segmenter struct {
 	maxDuration time.Duration
 	emit        func(*backlogSegment) // called in order, with the mutex locked
 
-	mutex      sync.Mutex
-	builder    segment.Builder
-	frames     []join.Frame // of the open segment
-	parameters *media.Parameters
-	start      clock.Time // of the open segment, or else the end of the last one
-	openedAt   clock.Time // arrival of the open segment's first frame
+	mutex        sync.Mutex
+	builder      segment.Builder
+	frames       []join.Frame // of the open segment
+	parameters   *media.Parameters
+	isUnverified bool
+	start        clock.Time // of the open segment, or else the end of the last one
+	openedAt     clock.Time // arrival of the open segment's first frame
 	// previousChecksum is the CRC32C of the segment that the open one continues.
 	previousChecksum optionalChecksum
 
@@ -73,6 +74,9 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 		s.finishSegment(join.Frame{})
 		s.runStart = 0
 	}
+	if frame.IsUnverified && !s.isUnverified && !frame.Keyframe { // The unverified segment includes the jump in time.
+		s.finishSegment(join.Frame{})
+	}
 	switch {
 	case s.runStart != 0:
 		described.Latest = max(frame.Time, s.start, s.lastFrame.Latest.Add(minFrameInterval))
@@ -91,7 +95,7 @@ func (s *segmenter) addFrame(frame receivedFrame, now clock.Time) (runStart cloc
 		s.finishSegment(described)
 	}
 	if s.builder.Size() == 0 {
-		s.parameters, s.openedAt = frame.Parameters, now
+		s.parameters, s.isUnverified, s.openedAt = frame.Parameters, frame.IsUnverified, now
 		s.frames = make([]join.Frame, 0, min(s.maxDuration/s.frameInterval+2, 256))
 	}
 	s.builder.AddFrame(frame.Frame)
@@ -115,7 +119,8 @@ func (s *segmenter) endsSegment(frame media.Frame) bool {
 	elapsed := frame.Time.Sub(s.start)
 	return frame.Keyframe && elapsed+s.gopDuration > s.maxDuration ||
 		elapsed >= s.maxDuration || s.gopDuration > s.maxDuration && elapsed >= s.getExpectedDuration() ||
-		s.builder.Size()+len(frame.Data) > targetSegmentBytes || !frame.Parameters.Equal(s.parameters)
+		s.builder.Size()+len(frame.Data) > targetSegmentBytes || !frame.Parameters.Equal(s.parameters) ||
+		frame.IsUnverified != s.isUnverified
 }
 
 // getExpectedDuration returns the longest multiple or even part of the GOP that is at most maxDuration.

@@ -132,6 +132,10 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		status.WaitsForUplink = log.writer.GetStatus().WaitsForUplink
 	}
 	status.Warnings = append(listClockWarnings(progress.ClockHealth), progress.Defects.ListWarnings()...)
+	if progress.AssumesIntraRefresh {
+		status.Warnings = append(status.Warnings, "the camera sends no keyframe, so its video is unverified: set "+
+			"intra_refresh to true if it uses intra refresh, and otherwise to false")
+	}
 	status.MeasuredMbps, _ = p.intake.contract.getState()
 	switch since := received.streamingSince; {
 	case gap.Cause != "":

@@ -76,11 +76,9 @@ func (s *supervisor) run(ctx context.Context) {
 	s.finishImports()
 }
 
-// shouldDelayStop is true while frames wait for a keyframe, or another node can take a remaining camera.
+// shouldDelayStop is true while another node can take a remaining camera.
 func (s *supervisor) shouldDelayStop() bool {
-	pipelines := s.listPipelines()
-	return slices.ContainsFunc(pipelines, func(p *pipeline) bool { return p.reception.getProgress().IsHoldingFrames() }) ||
-		len(pipelines) > 0 && s.control.HasSuccessor()
+	return len(s.listPipelines()) > 0 && s.control.HasSuccessor()
 }
 
 // finishImports first waits for the polls of other owners, because a reply can start an import.

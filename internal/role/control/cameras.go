@@ -102,6 +102,9 @@ func (c *cameraService) admitCamera(put controlclient.CameraPut, total *admissio
 	switch {
 	case notFound != nil:
 		camera.ID, camera.AdmittedAt, camera.LastEpoch = put.ID, c.clock.Now(), c.store.header.LastDeletedEpoch
+		if settings := c.store.header.Settings; settings.HasClusterVersion(cluster.FormatVersion3) {
+			camera.AdmissionVersion = settings.GetClusterVersion()
+		}
 		proposed.cameraCount++
 	case camera.RemovedAt != 0:
 		camera.Removals = append(slices.Clone(camera.Removals), clock.Interval{Start: camera.RemovedAt, End: c.clock.Now()})

@@ -189,6 +189,10 @@ func (s *playbackService) buildManifest(call *request, interval clock.Interval, 
 		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}
+	for _, unverified := range covered.unverified {
+		omitted := clock.SubtractIntervals(unverified, content)
+		manifest.Unverified = append(manifest.Unverified, convertSlice(clock.SubtractIntervals(unverified, omitted), convertInterval)...)
+	}
 	manifest.SetGaps(convertSlice(covered.gaps, func(gap gapindex.Gap) evidence.Gap {
 		if gap.Cause == cluster.CauseCaptureFailover && slices.ContainsFunc(stored.pendingHoles, gap.Overlaps) {
 			return evidence.Gap{Interval: convertInterval(gap.Interval), Cause: evidence.CauseNotYetAcknowledged}

@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/video"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
@@ -30,8 +31,9 @@ const (
 
 // coverage has the recorded intervals, clipped to a requested interval, and the whole gaps that overlap it.
 type coverage struct {
-	recorded []clock.Interval
-	gaps     []gapindex.Gap
+	recorded   []clock.Interval
+	unverified []clock.Interval // within recorded
+	gaps       []gapindex.Gap
 	// truncatedAt is non-zero if both end at that time, before the requested interval does.
 	truncatedAt clock.Time
 }
@@ -72,6 +74,8 @@ func (x *recordingIndex) readCoverage(ctx context.Context, camera *cluster.Camer
 		return result, fmt.Errorf("read the gap causes of camera %q: %w", camera.ID, err)
 	}
 	result.recorded = video.JoinRuns(facts.Log.Runs, interval)
+	isVerified := func(run segment.Run) bool { return !run.IsUnverified }
+	result.unverified = video.JoinRuns(slices.DeleteFunc(slices.Clone(facts.Log.Runs), isVerified), interval)
 	result.gaps = slices.DeleteFunc(gapindex.FindGaps(facts), func(gap gapindex.Gap) bool {
 		return !gap.Overlaps(interval)
 	})

@@ -68,11 +68,16 @@ func (s *cameraService) probeStreams(call *request, spec cluster.CameraSpec) (*p
 	if spec.SubURL != "" {
 		results = append(results, api.ProbeResult{Stream: "sub", URL: spec.SubURL})
 	}
+	probed := cluster.Camera{Spec: spec, AdmissionVersion: cluster.FormatVersion}
+	if call.camera.ID != "" {
+		probed.AdmissionVersion = call.camera.AdmissionVersion
+	}
 	group, ctx := errgroup.WithContext(call)
 	for index, stream := range results {
 		group.Go(func() error {
 			result, err := captureapi.Probe.Call(ctx, s.env.Client, node.Address, captureapi.ProbeRequest{
 				URL: stream.URL, Username: spec.Username, Password: spec.Password, TLSFingerprint: spec.TLSFingerprint,
+				RefreshMode: probed.GetRefreshMode(),
 			})
 			results[index] = api.ProbeResult{
 				Stream: stream.Stream, URL: cameraspec.RedactURL(stream.URL), Node: node.Name,

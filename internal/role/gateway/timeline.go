@@ -89,6 +89,7 @@ func (s *timelineService) getTimeline(call *request, input *timelineInput) (*jso
 				"move start and end closer together, or set recorded_limit and follow next_start", maxUnpagedRunCount)
 		}
 		result.Recorded = convertSlice(covered.recorded, convertInterval)
+		result.Unverified = convertSlice(covered.unverified, convertInterval)
 		result.Gaps = convertSlice(covered.gaps, func(gap gapindex.Gap) api.Gap { return convertGap(call.camera.ID, gap) })
 		result.NextStart = api.ConvertOptionalTime(covered.truncatedAt)
 		return err

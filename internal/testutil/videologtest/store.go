@@ -136,7 +136,8 @@ func (m *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	defer m.mutex.Unlock()
 	var runs []segment.Run
 	for _, s := range m.logs[logKey{camera, epoch}] {
-		if last := len(runs) - 1; last >= 0 && runs[last].Last+1 == s.Sequence && runs[last].End == s.Start {
+		if last := len(runs) - 1; last >= 0 && runs[last].Last+1 == s.Sequence && runs[last].End == s.Start &&
+			runs[last].IsUnverified == s.IsUnverified {
 			runs[last].Last, runs[last].End = s.Sequence, s.End
 		} else {
 			runs = append(runs, s.Run())

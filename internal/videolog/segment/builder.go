@@ -21,6 +21,7 @@ type Builder struct {
 	size          int
 	firstKeyframe clock.Time
 	checksum      uint32
+	isUnverified  bool
 }
 
 // Size returns the body's current size in bytes, which is zero before the first frame.
@@ -35,6 +36,7 @@ func (b *Builder) AddFrame(frame media.Frame) {
 	b.scratch = appendFrameHeader(b.scratch, frame)
 	b.appendBytes(b.scratch)
 	b.appendBytes(frame.Data)
+	b.isUnverified = b.isUnverified || frame.IsUnverified
 	if frame.Keyframe && b.firstKeyframe == 0 {
 		b.firstKeyframe = frame.Time
 	}
@@ -57,7 +59,7 @@ func (b *Builder) appendBytes(data []byte) {
 func (b *Builder) Finish(camera string, interval clock.Interval) Segment {
 	result := Segment{Body: bufferpool.Get(b.size), Header: Header{
 		Camera: camera, Start: interval.Start, End: interval.End, FirstKeyframe: b.firstKeyframe,
-		Size: uint32(b.size), CRC32C: b.checksum,
+		Size: uint32(b.size), CRC32C: b.checksum, IsUnverified: b.isUnverified,
 	}}
 	for index, chunk := range b.chunks {
 		copy(result.Body.Bytes[index*builderChunkSize:], chunk.Bytes)

@@ -29,6 +29,7 @@ const (
 	timeErrorSize   = 4
 	fixedHeaderSize = 55
 	flagEncrypted   = 1
+	flagUnverified  = 2 // since cluster.FormatVersion3
 )
 
 // ErrCorrupt is wrapped by every error about invalid segment bytes.
@@ -57,6 +58,8 @@ type Header struct {
 	CRC32C uint32 `cbor:"CRC32C"`
 	// Encrypted is true when the body has passed through Cipher.Encrypt.
 	Encrypted bool `cbor:"Encrypted"`
+	// IsUnverified is true if the frames have media.Frame.IsUnverified, so that their pictures may be damaged.
+	IsUnverified bool `cbor:"IsUnverified,omitempty"`
 	// TimeErrorMillis bounds how much earlier than its stored time each frame was captured. It is zero in a
 	// stored header of version 1.
 	TimeErrorMillis uint32 `cbor:"TimeErrorMillis,omitempty"`
@@ -91,6 +94,9 @@ func AppendHeader(output []byte, h Header) []byte {
 	if h.Encrypted {
 		flags = flagEncrypted
 	}
+	if h.IsUnverified {
+		flags |= flagUnverified
+	}
 	version := byte(versionWithoutTimeError)
 	if h.TimeErrorMillis != 0 {
 		version = versionWithTimeError
@@ -116,12 +122,13 @@ func ParseHeader(data []byte) (Header, []byte, error) {
 	if len(data) < fixedHeaderSize || len(data) < fixedHeaderSize+int(data[2]) {
 		return Header{}, nil, fmt.Errorf("%w: header is truncated at %d bytes", ErrCorrupt, len(data))
 	}
-	if data[0] != versionWithoutTimeError && data[0] != versionWithTimeError || data[1]&^flagEncrypted != 0 {
+	if data[0] != versionWithoutTimeError && data[0] != versionWithTimeError || data[1]&^(flagEncrypted|flagUnverified) != 0 {
 		return Header{}, nil, fmt.Errorf("%w: unsupported header version %d with flags %#x", ErrCorrupt, data[0], data[1])
 	}
 	size := fixedHeaderSize + int(data[2])
 	header := Header{
-		Encrypted:     data[1] == flagEncrypted,
+		Encrypted:     data[1]&flagEncrypted != 0,
+		IsUnverified:  data[1]&flagUnverified != 0,
 		Epoch:         binary.BigEndian.Uint32(data[3:]),
 		Sequence:      binary.BigEndian.Uint64(data[7:]),
 		Start:         clock.Time(binary.BigEndian.Uint64(data[15:])),

@@ -15,11 +15,13 @@ type Run struct {
 	Last  uint64     `cbor:"Last"`
 	Start clock.Time `cbor:"Start"`
 	End   clock.Time `cbor:"End"`
+	// IsUnverified is that of each of their headers.
+	IsUnverified bool `cbor:"IsUnverified,omitempty"`
 }
 
 // Run returns the run that consists of this one segment.
 func (h Header) Run() Run {
-	return Run{Epoch: h.Epoch, First: h.Sequence, Last: h.Sequence, Start: h.Start, End: h.End}
+	return Run{Epoch: h.Epoch, First: h.Sequence, Last: h.Sequence, Start: h.Start, End: h.End, IsUnverified: h.IsUnverified}
 }
 
 // Interval returns [Start, End).
@@ -43,5 +45,6 @@ func MergeRuns(runs []Run) []Run {
 }
 
 func (r Run) continuesWith(next Run) bool {
-	return r.Epoch == next.Epoch && (next.First <= r.Last || next.First == r.Last+1 && next.Start == r.End)
+	return r.Epoch == next.Epoch && (next.First <= r.Last ||
+		next.First == r.Last+1 && next.Start == r.End && next.IsUnverified == r.IsUnverified)
 }

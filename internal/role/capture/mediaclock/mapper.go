@@ -43,6 +43,8 @@ type Position struct {
 	// loss if that many frames with IsLeading follow, which are shown before that picture.
 	RequiredLeadingCount int
 	IsLeading            bool
+	// SkippedCount is the number of frames that would fit into an unusually long interval before this one, or zero.
+	SkippedCount int
 
 	sample               Sample
 	decode, presentation time.Duration

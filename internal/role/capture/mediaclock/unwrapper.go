@@ -40,6 +40,7 @@ type unwrapper struct {
 	pattern                 reorderPattern
 	order                   decodeOrder
 	gop                     gopTracker
+	jumps                   jumpMeter
 	history                 *[historySize]uint64
 }
 
@@ -101,9 +102,20 @@ func (u *unwrapper) locateFrame(sample Sample, mediaTimeLimit time.Duration) Pos
 			u.interAdvances.addAdvance(convertToDuration(advanceTicks))
 		}
 	}
+	wasEstimated := u.order.isEstimated
 	// A keyframe's estimate can follow its leading frames. A return to their times would be taken for a later origin.
 	if position.decode = u.order.assignDecodeTime(position); u.frameCount > 0 {
 		position.decode = max(position.decode, u.latestDecode)
+	}
+	switch {
+	case u.frameCount == 0:
+	case sample.ReorderDepth == 0:
+		position.SkippedCount = u.jumps.measureInterval(position.decode - u.latestDecode)
+	default:
+		position.SkippedCount = u.jumps.measureLead(convertToDuration(advanceTicks))
+		if !wasEstimated && !u.order.isEstimated {
+			position.SkippedCount = max(position.SkippedCount, u.jumps.measureInterval(position.decode-u.latestDecode))
+		}
 	}
 	u.latestDecode = position.decode
 	u.history[u.frameCount%historySize] = getIdentity(sample)

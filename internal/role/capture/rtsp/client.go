@@ -36,6 +36,11 @@ type Options struct {
 	// so that the gap lacks no frame. It also delivers the leading frames of every open GOP, since a join can put their
 	// references before them. mp4mux.StartFilter removes them after a gap.
 	IsRecording bool
+	// GetRefreshMode is called for each frame. The default is cluster.RefreshByKeyframes.
+	GetRefreshMode func() cluster.RefreshMode
+	// CanMarkFrames, unless nil, reports whether the handler can keep media.Frame.IsUnverified. If it cannot, an
+	// unexplained jump in time counts as a loss.
+	CanMarkFrames func() bool
 	// OnDiscard, unless nil, is called for each frame that is damaged or lacks its references, and so is not delivered.
 	OnDiscard func()
 	// CameraClock, unless nil, is shared with the camera's other stream.
@@ -180,7 +185,7 @@ func (c *Client) runReceiver(ctx context.Context, active *receiver, handler Fram
 			return c.pollSuspended()
 		})
 	}
-	// A session that ends delivers its held frames, which the suspended session's video precedes.
+	// A session that ends delivers its buffered frames, which the suspended session's video precedes.
 	if active.pipeline.deliveredCount > 0 {
 		c.hasFrames = true
 		c.closeSuspended()

@@ -130,7 +130,7 @@ func TestCongestionCostsFramesButNotCorrectness(t *testing.T) {
 	})
 }
 
-func TestFramesHeldUntilSessionEndCloseTheSuspendedSession(t *testing.T) {
+func TestFramesBufferedUntilSessionEndCloseTheSuspendedSession(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		_, options := startCamera(t, stream{}, behavior{})
 		client := NewClient(options)
@@ -143,7 +143,7 @@ func TestFramesHeldUntilSessionEndCloseTheSuspendedSession(t *testing.T) {
 		client.suspended, client.suspendedAt = openReceiver(), time.Now()
 		active := openReceiver()
 		active.pipeline.handleUnit(&accessUnit{data: media.AppendNALUnit(nil, []byte(testIDR)), arrival: active.arrival})
-		require.Len(t, active.pipeline.held, 1)
+		require.Len(t, active.pipeline.buffered, 1)
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
 		require.ErrorIs(t, client.runReceiver(ctx, active, func(media.Frame, cluster.GapCause) error { return nil }),

@@ -26,6 +26,7 @@ func newH264Feeder() *packetFeeder {
 func TestLostKeyframeOfALongGOPIsNotTakenForIntraRefresh(t *testing.T) {
 	for gopLength, expectedCount := range map[uint32]int{1500: 1500 + 1000, 1 << 20: 1500 + 873} {
 		f := newH264Feeder()
+		f.setRefreshMode(cluster.RefreshUndeclared)
 		for index := range uint32(4000) {
 			switch {
 			case index == 1500:
@@ -42,7 +43,7 @@ func TestLostKeyframeOfALongGOPIsNotTakenForIntraRefresh(t *testing.T) {
 
 func TestH265ParameterSetsAtTheStartOfASessionAreNoKeyframe(t *testing.T) {
 	f := newPacketFeeder(media.H265)
-	f.pipeline.isRecording, f.pipeline.parameters.refresh.needsConfirmation = true, true
+	f.setRefreshMode(cluster.RefreshUndeclared)
 	for _, set := range scriptedH265Sets {
 		f.sendPacket(0, false, string(set))
 	}
@@ -54,6 +55,7 @@ func TestH265ParameterSetsAtTheStartOfASessionAreNoKeyframe(t *testing.T) {
 
 func TestH265ParameterSetsAreNoKeyframeAfterASessionWithKeyframes(t *testing.T) {
 	f := newPacketFeeder(media.H265)
+	f.setRefreshMode(cluster.RefreshUndeclared)
 	f.pipeline.parameters.refresh.hadKeyframes = true
 	for index := range 3 {
 		for _, unit := range append(slices.Clone(scriptedH265Sets), buildSlice(index, 0x02, 1)) {
@@ -66,15 +68,24 @@ func TestH265ParameterSetsAreNoKeyframeAfterASessionWithKeyframes(t *testing.T) 
 // feedEncodedFrames is sendEncodedFrames and the end of the session.
 func feedEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 	f := sendEncodedFrames(frames, slowdown)
-	f.depacketizer.finishUnit()
-	f.pipeline.deliverHeldFrames()
+	f.finishSession()
 	return f
+}
+
+func (f *packetFeeder) finishSession() {
+	f.depacketizer.finishUnit()
+	f.pipeline.deliverBufferedFrames()
 }
 
 // sendEncodedFrames multiplies the frame interval by slowdown after 2 s.
 func sendEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 	f := newPacketFeeder(frames[0].Parameters.Codec)
-	f.pipeline.isRecording, f.pipeline.parameters.refresh.needsConfirmation = true, true
+	f.sendFrames(frames, slowdown)
+	return f
+}
+
+func (f *packetFeeder) sendFrames(frames []media.Frame, slowdown uint32) {
+	f.pipeline.isRecording = true
 	start := f.arrival
 	getIndex := func(t clock.Time) uint32 {
 		index := uint32(t.Sub(mediatest.Origin).Round(scriptedFrameInterval) / scriptedFrameInterval)
@@ -86,7 +97,6 @@ func sendEncodedFrames(frames []media.Frame, slowdown uint32) *packetFeeder {
 			f.sendPacket(getIndex(frame.GetPresentationTime()), false, string(nalUnit))
 		}
 	}
-	return f
 }
 
 func TestDiscardedReferenceFramesAreAGapAndALowerFrameRateIsNone(t *testing.T) {
@@ -94,7 +104,8 @@ func TestDiscardedReferenceFramesAreAGapAndALowerFrameRateIsNone(t *testing.T) {
 		frames := mediatest.ReadFrames(t, mediatest.EncodeClip(t, "testsrc2=duration=5:size=128x72", encoder))
 		require.Equal(t, make([]cluster.GapCause, len(frames)), feedEncodedFrames(frames, 2).losses, encoder)
 		nextKeyframe := 1 + slices.IndexFunc(frames[1:], func(frame media.Frame) bool { return frame.Keyframe })
-		for _, droppedCount := range []int{6, 15, 16} {
+		require.True(t, isDiscardListed(frames, 5, 16), encoder)
+		for _, droppedCount := range []int{6, 15} {
 			f := feedEncodedFrames(slices.Concat(frames[:5], frames[5+droppedCount:]), 1)
 			require.Len(t, f.losses, len(frames)-nextKeyframe+5, "%s without %d frames", encoder, droppedCount)
 			require.Equal(t, cluster.CauseCameraStalled, f.losses[5], "%s without %d frames", encoder, droppedCount)
@@ -186,27 +197,13 @@ func TestKeyframeWithOnePPSGetsTheOther(t *testing.T) {
 	require.Equal(t, [][]string{{testSPS, testPPS, secondPPS, testIDR}}, f.frames)
 }
 
-func TestLossThatLeavesTheFrameCounterUnchangedIsFound(t *testing.T) {
-	// The frames have millisecond timestamps at 30 fps, a GOP of 50 and a counter with a period of 16.
-	isLossFound := func(omittedCount int64) bool {
-		var cadence frameCadence
-		for index := range int64(70) {
-			advance := (index+1)*100/3*90 - index*100/3*90
-			require.Zero(t, cadence.observeFrame(advance, index%50 == 0, false, 16))
-		}
-		return cadence.observeFrame((omittedCount+1)*3000, false, false, 16) > 0
-	}
-	for omittedCount, expected := range map[int64]bool{15: false, 16: true, 32: false, 34: true, 50: true} {
-		require.Equal(t, expected, isLossFound(omittedCount), omittedCount)
-	}
-}
-
-func TestIntraRefreshIsRecognizedAfterASecondKeyframe(t *testing.T) {
-	var detector refreshDetector
-	for second := range 100 {
-		isStart := detector.observeFrame(clock.Time(1).Add(time.Duration(second)*time.Second), second < 2,
-			setsBeforeIntraBlock, false)
-		require.Equal(t, second < 2 || second > 66, isStart, second)
+func TestIntraRefreshIsRecordedAfterASecondKeyframe(t *testing.T) {
+	var tracker refreshTracker
+	getArrival := func(second int) clock.Time { return clock.Time(1).Add(time.Duration(second) * time.Second) }
+	tracker.observeKeyframe(getArrival(0))
+	tracker.observeKeyframe(getArrival(1))
+	for second := 2; second < 100; second++ {
+		require.Equal(t, second > 66, tracker.observeInterFrame(getArrival(second), true, cluster.RefreshByIntraBlocks), second)
 	}
 }
 
@@ -250,7 +247,7 @@ func TestProgressTellsDiscardedFramesFromLateOnes(t *testing.T) {
 		f.sendPacket(uint32(index), true, payload)
 		f.depacketizer.markerProbation = 0
 		f.depacketizer.flushMarked()
-		f.pipeline.deliverHeldFrames()
+		f.pipeline.deliverBufferedFrames()
 		f.publishProgress(0)
 		require.Equal(t, index == 4 || index == 5, f.tracker.progress.HasDiscardedUntil(f.arrival-clock.Time(time.Second/10)), index)
 		require.False(t, f.tracker.progress.HasDiscardedUntil(f.arrival.Add(time.Second)), index)

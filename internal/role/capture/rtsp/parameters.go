@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/bitstream"
 )
@@ -36,7 +37,7 @@ type parameterTracker struct {
 	// current holds the sets in force at the latest keyframe. It is nil until all of them are known.
 	current      *media.Parameters
 	reorderDepth int
-	refresh      refreshDetector
+	refresh      refreshTracker
 	discards     discardDetector
 }
 
@@ -50,7 +51,7 @@ func newParameterTracker(video track) parameterTracker {
 
 // inspectFrame learns a frame's parameter sets. It returns the frame's data, which is a copy if it needed
 // a repair, its first slice, and whether decoding can start there.
-func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (data, firstSlice []byte, keyframe bool) {
+func (t *parameterTracker) inspectFrame(unit *accessUnit, mode cluster.RefreshMode) (data, firstSlice []byte, keyframe bool) {
 	for index := range t.sets {
 		t.sets[index].isInFrame = false
 	}
@@ -83,33 +84,18 @@ func (t *parameterTracker) inspectFrame(unit *accessUnit, isAfterLoss bool) (dat
 	if hasBSlice && t.reorderDepth == 0 {
 		t.reorderDepth = undeclaredReorderDepth
 	}
-	sets := t.classifyRepetition(hasSPS && !keyframe, firstSlice)
-	keyframe = t.refresh.observeFrame(unit.arrival, keyframe, sets, isAfterLoss)
-	if sets == noRepeatedSets && t.refresh.firstFrameVerdict == undecided {
-		isPredicted, isParsed := t.discards.references.IsFirstBlockPredicted(firstSlice)
-		t.refresh.observeFirstBlock(isParsed && !isPredicted)
+	if keyframe {
+		t.refresh.observeKeyframe(unit.arrival)
+	} else {
+		keyframe = t.refresh.observeInterFrame(unit.arrival, hasSPS, mode)
 	}
-	if !keyframe && !t.refresh.isCandidate {
-		return unit.data, firstSlice, false
-	}
-	if !t.activateSets() {
-		t.refresh.firstFrameVerdict, t.refresh.isCandidate = refuted, false
+	if !keyframe || !t.activateSets() {
 		return unit.data, firstSlice, false
 	}
 	if slices.ContainsFunc(t.sets, t.needsInsertion) {
-		return t.insertSets(unit.data), firstSlice, keyframe
+		return t.insertSets(unit.data), firstSlice, true
 	}
-	return unit.data, firstSlice, keyframe
-}
-
-func (t *parameterTracker) classifyRepetition(isInterFrameWithSPS bool, firstSlice []byte) setRepetition {
-	if !isInterFrameWithSPS || t.codec != media.H265 {
-		return noRepeatedSets
-	}
-	if isPredicted, _ := t.discards.references.IsFirstBlockPredicted(firstSlice); isPredicted {
-		return setsBeforePredictedBlock
-	}
-	return setsBeforeIntraBlock
+	return unit.data, firstSlice, true
 }
 
 func (t *parameterTracker) storeSet(kind bitstream.Kind, data []byte, isInStream bool) {

@@ -25,10 +25,12 @@ const (
 // packetFeeder drives a receiver that has no connection.
 type packetFeeder struct {
 	*receiver
-	sequence uint16
-	packet   []byte
-	frames   [][]string // the NAL units of each delivered frame
-	losses   []cluster.GapCause
+	sequence      uint16
+	packet        []byte
+	frames        [][]string // the NAL units of each delivered frame
+	losses        []cluster.GapCause
+	unverified    []bool
+	keyframeCount int
 	// presentationBounds has the earliest and the assigned presentation time of each delivered frame.
 	presentationBounds []clock.Interval
 }
@@ -44,6 +46,9 @@ func newPacketFeeder(codec media.Codec, parameterSets ...[]byte) *packetFeeder {
 			nalUnits = append(nalUnits, string(nalUnit))
 		}
 		f.frames, f.losses = append(f.frames, nalUnits), append(f.losses, lossBefore)
+		if f.unverified = append(f.unverified, frame.IsUnverified); frame.Keyframe {
+			f.keyframeCount++
+		}
 		f.presentationBounds = append(f.presentationBounds, clock.Interval{
 			Start: frame.GetPresentationTime().Add(-f.pipeline.timing.GetTimeError()), End: frame.GetPresentationTime(),
 		})
@@ -65,8 +70,8 @@ func (f *packetFeeder) sendPacketAt(timestamp uint32, marker bool, payload strin
 	f.packet = append(append(f.packet, "SSRC"...), payload...)
 	f.sequence, f.arrival = f.sequence+1, f.arrival+40e6
 	f.handleVideoPacket(f.packet)
-	if !f.pipeline.isAmbiguous() {
-		f.pipeline.deliverHeldFrames()
+	if f.pipeline.lookahead == noLookahead {
+		f.pipeline.deliverBufferedFrames()
 	}
 }
 

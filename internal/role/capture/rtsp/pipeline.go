@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// These bound the frames that wait for the session's clock to be anchored, or for an ambiguity to be resolved.
-	maxHeldSize       = 16 << 20
-	maxHeldFrameCount = 4096
+	// These bound the frames that wait for the session's clock to be anchored, or for a lookahead.
+	maxBufferedSize       = 16 << 20
+	maxBufferedFrameCount = 4096
 	// fingerprintSize is how many bytes at each end of a frame identify it.
 	fingerprintSize = 128
 )
@@ -31,31 +31,33 @@ type pendingFrame struct {
 	position mediaclock.Position
 	// brokenBy is set when frames that this one may refer to are missing.
 	brokenBy cluster.GapCause
-	buffer   *bufferpool.Buffer // owns frame.Data while the frame is held
+	buffer   *bufferpool.Buffer // owns frame.Data while the frame is buffered
 }
 
 // pipeline turns access units into timed, decodable frames.
 type pipeline struct {
-	parameters parameterTracker
-	timing     *mediaclock.Session
-	handler    FrameHandler
-	handlerErr error
-	onDiscard  func()
+	parameters     parameterTracker
+	timing         *mediaclock.Session
+	handler        FrameHandler
+	handlerErr     error
+	onDiscard      func()
+	getRefreshMode func() cluster.RefreshMode
+	canMarkFrames  func() bool
 
 	clock       *clock.Clock
 	converter   mediaclock.Converter
 	isRecording bool
 
-	held     []pendingFrame
-	heldSize int
-	// ambiguity is that of held[ambiguousIndex].
-	ambiguity      ambiguity
-	ambiguousIndex int
-	// hasCandidate is true while held[candidateIndex] may begin a cycle of intra refresh. It is independent of ambiguity,
-	// because a suspected discard can precede the candidate or lie in its cycle.
-	hasCandidate   bool
-	candidateIndex int
-	brokenBy       cluster.GapCause
+	buffered     []pendingFrame
+	bufferedSize int
+	// lookahead is that of buffered[lookaheadIndex].
+	lookahead      lookahead
+	lookaheadIndex int
+	// isUnverified is media.Frame.IsUnverified of the latest frame.
+	isUnverified bool
+	// assumesIntraRefresh is true if the latest starting point was no keyframe, and intra refresh is not declared.
+	assumesIntraRefresh bool
+	brokenBy            cluster.GapCause
 
 	lossBefore cluster.GapCause
 	decodable  bool
@@ -79,12 +81,14 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	if unit.packetsSkipped {
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
 	}
-	previousRefresh := p.parameters.refresh
-	data, firstSlice, keyframe := p.parameters.inspectFrame(unit, p.brokenBy != "")
-	mayBeKeyframe := p.parameters.refresh.isCandidate
+	if p.brokenBy != "" {
+		p.parameters.refresh.observeLoss(unit.arrival)
+	}
+	refreshMode := p.getRefreshMode()
+	data, firstSlice, keyframe := p.parameters.inspectFrame(unit, refreshMode)
 	sample := mediaclock.Sample{
 		Timestamp: unit.timestamp, Arrival: unit.arrival, Fingerprint: computeFingerprint(data),
-		Keyframe: keyframe || mayBeKeyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
+		Keyframe: keyframe, ReorderDepth: p.parameters.reorderDepth, FramesMissing: p.brokenBy != "",
 		IsIDR: len(firstSlice) > 0 && bitstream.GetKind(p.parameters.codec, firstSlice[0]) == bitstream.KindRefreshSlice,
 	}
 	position, isNew := p.timing.ObserveFrame(sample)
@@ -92,53 +96,45 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 		p.parameters.discards.hasFrame = false // The frames before it may have been resent too.
 		return
 	}
-	discards := &p.parameters.discards
-	if previousRefresh.firstFrameVerdict == undecided && p.parameters.refresh.firstFrameVerdict == refuted {
-		discards.retractKeyframe()
+	if keyframe {
+		p.assumesIntraRefresh = p.parameters.refresh.isActive && refreshMode == cluster.RefreshUndeclared
+		p.isUnverified = p.assumesIntraRefresh && p.canMarkFrames()
 	}
-	if discards.observeFrame(firstSlice, sample, position.IsAfterStep()) {
+	switch result := p.parameters.discards.observeFrame(firstSlice, sample, position.SkippedCount); {
+	case result == followsUnexplainedJump && p.canMarkFrames():
+		p.isUnverified = true
+	case result != isContinuous:
 		p.brokenBy = cmp.Or(p.brokenBy, cluster.CauseCameraStalled)
-		// Whether the frame starts a refresh cycle depends on the loss, which only its own header has shown.
-		p.parameters.refresh = previousRefresh
-		data, _, keyframe = p.parameters.inspectFrame(unit, true)
-		if p.parameters.refresh.isCandidate && !mayBeKeyframe {
-			discards.cadence.finishGOP()
+		if !keyframe {
+			p.parameters.refresh.observeLoss(unit.arrival)
 		}
-	} else if p.isRecording && discards.suspicion.isNew {
-		p.parameters.refresh.isIntactSinceKeyframe = false // Only the start of a cycle can decide the suspicion.
 	}
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
-		Keyframe: keyframe, Data: data, Parameters: p.parameters.current,
+		Keyframe: keyframe, IsUnverified: p.isUnverified, Data: data, Parameters: p.parameters.current,
 	}}
 	p.brokenBy = ""
 	p.validCount++
-	p.resolveAmbiguity(&pending)
-	p.resolveCycleCandidate()
+	p.resolveLookahead(&pending)
 	if p.canDeliver() {
-		p.deliverHeldFrames()
+		p.deliverBufferedFrames()
 	}
-	if p.ambiguity == unambiguous {
-		p.ambiguity, p.ambiguousIndex = p.findAmbiguity(&pending), len(p.held)
-	}
-	if p.isRecording && p.parameters.refresh.isCandidate {
-		p.hasCandidate, p.candidateIndex = true, len(p.held)
-	}
+	p.startLookahead(&pending)
 	if p.canDeliver() {
 		p.deliverFrame(&pending)
 	} else {
-		p.holdFrame(pending)
+		p.bufferFrame(pending)
 	}
 }
 
-func (p *pipeline) canDeliver() bool { return p.timing.IsAnchored() && !p.isAmbiguous() }
+func (p *pipeline) canDeliver() bool { return p.timing.IsAnchored() && p.lookahead == noLookahead }
 
-func (p *pipeline) holdFrame(pending pendingFrame) {
+func (p *pipeline) bufferFrame(pending pendingFrame) {
 	pending.buffer = bufferpool.Copy(pending.frame.Data)
 	pending.frame.Data = pending.buffer.Bytes
-	p.held = append(p.held, pending)
-	p.heldSize += len(pending.frame.Data)
-	if p.heldSize > maxHeldSize || len(p.held) > maxHeldFrameCount {
-		p.deliverHeldFrames()
+	p.buffered = append(p.buffered, pending)
+	p.bufferedSize += len(pending.frame.Data)
+	if p.bufferedSize > maxBufferedSize || len(p.buffered) > maxBufferedFrameCount {
+		p.deliverBufferedFrames()
 	}
 }
 
@@ -146,21 +142,17 @@ func (p *pipeline) holdFrame(pending pendingFrame) {
 func (p *pipeline) observeIdle(now clock.Time) {
 	p.timing.ObserveIdle(now)
 	if p.canDeliver() {
-		p.deliverHeldFrames()
+		p.deliverBufferedFrames()
 	}
 }
 
-func (p *pipeline) deliverHeldFrames() {
-	if p.ambiguity == mayFollowDiscard {
-		p.applyDiscardVerdict(p.parameters.discards.cadence.getDefaultVerdict())
-		p.parameters.discards.suspicion = discardSuspicion{}
-	}
-	for index := range p.held {
+func (p *pipeline) deliverBufferedFrames() {
+	for index := range p.buffered {
 		p.timing.ForceAnchor()
-		p.deliverFrame(&p.held[index])
-		p.held[index].buffer.Release()
+		p.deliverFrame(&p.buffered[index])
+		p.buffered[index].buffer.Release()
 	}
-	p.held, p.heldSize, p.ambiguity, p.hasCandidate = nil, 0, unambiguous, false
+	p.buffered, p.bufferedSize, p.lookahead = nil, 0, noLookahead
 }
 
 func (p *pipeline) deliverFrame(pending *pendingFrame) {

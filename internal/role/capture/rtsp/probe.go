@@ -61,7 +61,8 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 		return info, nil
 	case errors.Is(err, context.DeadlineExceeded):
 		return info, newError(cluster.CauseCameraStalled,
-			"camera accepted the session but sent no keyframe in time: shorten its keyframe interval")
+			"camera accepted the session but sent no keyframe in time: shorten its keyframe interval, or declare "+
+				"intra_refresh if it has no keyframes")
 	default:
 		return info, err
 	}

@@ -20,11 +20,11 @@ type Progress struct {
 	IsConnected bool
 	ClockHealth mediaclock.Health
 	Defects     Defects // of the latest session
+	// AssumesIntraRefresh is true while a stream with cluster.RefreshUndeclared is recorded without a keyframe.
+	AssumesIntraRefresh bool
 
 	// isDiscarding is true from a loss until the next keyframe.
 	isDiscarding bool
-	// mayFollowDiscard is true while the frames after a jump in time are held.
-	mayFollowDiscard bool
 	// nextArrival is when the next frame is due. It is zero before the client's first frame.
 	nextArrival clock.Time
 	// The session leaves its socket unread for sleepDuration from readAt.
@@ -41,10 +41,6 @@ func (p Progress) GetReceiveDelay(now clock.Time) (time.Duration, bool) {
 // HasDiscardedUntil reports whether the session has received frames up to t, a clock.Reading.Monotonic, and discards them
 // because of a loss. Nothing from before t can then follow.
 func (p Progress) HasDiscardedUntil(t clock.Time) bool { return p.isDiscarding && p.nextArrival > t }
-
-// IsHoldingFrames reports whether frames wait for the keyframe that tells a pause from a discard. The end of the session
-// can lose them.
-func (p Progress) IsHoldingFrames() bool { return p.IsConnected && p.mayFollowDiscard }
 
 // HasFrames reports whether any frame has arrived, decodable or not.
 func (p Progress) HasFrames() bool { return p.nextArrival != 0 }
@@ -80,8 +76,8 @@ func (r *receiver) publishProgress(sleepDuration time.Duration) {
 	r.tracker.progress = Progress{
 		IsConnected: r.method != base.Play || !r.unanswered, ClockHealth: timing.GetHealth(), Defects: r.defects,
 		nextArrival: max(nextArrival, r.tracker.progress.nextArrival), readAt: r.arrival, sleepDuration: sleepDuration,
-		isDiscarding:     !r.pipeline.decodable && len(r.pipeline.held) == 0,
-		mayFollowDiscard: r.pipeline.ambiguity == mayFollowDiscard,
+		isDiscarding:        !r.pipeline.decodable && len(r.pipeline.buffered) == 0,
+		AssumesIntraRefresh: r.pipeline.assumesIntraRefresh,
 	}
 }
 

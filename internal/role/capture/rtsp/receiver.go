@@ -57,9 +57,15 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 	r.now, r.arrival = time.Now(), options.Clock.GetReading().Monotonic
 	r.pipeline = pipeline{
 		parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival), clock: options.Clock,
-		isRecording: options.IsRecording,
+		isRecording: options.IsRecording, onDiscard: options.OnDiscard,
+		getRefreshMode: options.GetRefreshMode, canMarkFrames: options.CanMarkFrames,
 	}
-	r.pipeline.onDiscard, r.pipeline.parameters.refresh.needsConfirmation = options.OnDiscard, options.IsRecording
+	if options.GetRefreshMode == nil {
+		r.pipeline.getRefreshMode = func() cluster.RefreshMode { return cluster.RefreshByKeyframes }
+	}
+	if options.CanMarkFrames == nil {
+		r.pipeline.canMarkFrames = func() bool { return true }
+	}
 	r.depacketizer.assembler = assembler{
 		codec: r.track.codec, lowLatency: !options.BatchReads, handleUnit: r.pipeline.handleUnit,
 		markerProbation: initialMarkerProbation,
@@ -83,7 +89,7 @@ func (r *receiver) receiveFrames(ctx context.Context, handler FrameHandler, chec
 		r.pipeline.handlerErr = cmp.Or(r.pipeline.handlerErr, checkAbort())
 	}
 	r.depacketizer.flushMarked()
-	r.pipeline.deliverHeldFrames()
+	r.pipeline.deliverBufferedFrames()
 	return cmp.Or(r.pipeline.handlerErr, err)
 }
 

@@ -130,6 +130,7 @@ func TestH265IntraRefreshIsRecordedFromItsFirstRepeatedParameterSets(t *testing.
 			return append(units, buildSlice(index, 0x02, 1))
 		}}
 		options := Options{DialSocket: dialMemory, IsRecording: true}
+		options.GetRefreshMode = func() cluster.RefreshMode { return cluster.RefreshByIntraBlocks }
 		setMode(&options)
 		require.Empty(t, recordScript(t, camera, memorynet.Listen(), options, 550))
 	})

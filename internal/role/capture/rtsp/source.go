@@ -17,7 +17,7 @@ const (
 )
 
 // sourceFilter passes on the packets of one RTP source (RFC 3550 section 8.2). Cameras change and misreport their
-// SSRC, so another source is held: it is foreign if the current one continues, and otherwise its successor.
+// SSRC, so another source is buffered: it is foreign if the current one continues, and otherwise its successor.
 type sourceFilter struct {
 	handlePacket func(*rtpPacket, clock.Time)
 
@@ -26,38 +26,38 @@ type sourceFilter struct {
 	next                uint16 // sequence number
 	timestamp           uint32
 	foreign             []uint32
-	held                []heldPacket
-	heldSize            int
+	buffered            []bufferedPacket
+	bufferedSize        int
 }
 
-type heldPacket struct {
+type bufferedPacket struct {
 	rtpPacket
 	arrival clock.Time
 }
 
 func (f *sourceFilter) isForeign(ssrc uint32) bool { return slices.Contains(f.foreign, ssrc) }
 
-// addPacket returns false if it discards this packet or held ones.
+// addPacket returns false if it discards this packet or buffered ones.
 func (f *sourceFilter) addPacket(packet *rtpPacket, arrival clock.Time) (isClean bool) {
 	distance := int32(packet.timestamp - f.timestamp)
-	continues := f.isKnown && len(f.held) == 0 && packet.sequence == f.next && max(distance, -distance) < videoClockRate
+	continues := f.isKnown && len(f.buffered) == 0 && packet.sequence == f.next && max(distance, -distance) < videoClockRate
 	switch {
 	case f.isForeign(packet.ssrc):
 		return false
 	case packet.ssrc == f.ssrc || continues || !f.isKnown && !f.isDeclared:
-		isClean = len(f.held) == 0
-		for _, discarded := range f.held {
+		isClean = len(f.buffered) == 0
+		for _, discarded := range f.buffered {
 			if !f.isForeign(discarded.ssrc) && len(f.foreign) < maxForeignSourceCount {
 				f.foreign = append(f.foreign, discarded.ssrc)
 			}
 		}
-		f.held, f.heldSize = nil, 0
+		f.buffered, f.bufferedSize = nil, 0
 		f.acceptPacket(packet, arrival)
 		return isClean
 	default:
-		copied := heldPacket{*packet, arrival}
+		copied := bufferedPacket{*packet, arrival}
 		copied.payload = bytes.Clone(packet.payload)
-		f.held, f.heldSize = append(f.held, copied), f.heldSize+rtpHeaderSize+len(packet.payload)
+		f.buffered, f.bufferedSize = append(f.buffered, copied), f.bufferedSize+rtpHeaderSize+len(packet.payload)
 		return true
 	}
 }
@@ -67,20 +67,20 @@ func (f *sourceFilter) acceptPacket(packet *rtpPacket, arrival clock.Time) {
 	f.handlePacket(packet, arrival)
 }
 
-// switchIfSilent makes the first held packet's source the current one, if the current one has ended.
+// switchIfSilent makes the first buffered packet's source the current one, if the current one has ended.
 func (f *sourceFilter) switchIfSilent(now clock.Time, frameInterval time.Duration) {
 	timeout := declaredSourceTimeout
 	if f.isKnown {
 		timeout = max(minSourceSilence, frameInterval*5/2)
 	}
-	if len(f.held) == 0 || now.Sub(f.held[0].arrival) < timeout && f.heldSize < maxHeldSize {
+	if len(f.buffered) == 0 || now.Sub(f.buffered[0].arrival) < timeout && f.bufferedSize < maxBufferedSize {
 		return
 	}
-	held := f.held
-	f.held, f.heldSize = nil, 0
-	f.acceptPacket(&held[0].rtpPacket, held[0].arrival)
-	for index := range held[1:] {
-		f.addPacket(&held[1+index].rtpPacket, held[1+index].arrival)
+	buffered := f.buffered
+	f.buffered, f.bufferedSize = nil, 0
+	f.acceptPacket(&buffered[0].rtpPacket, buffered[0].arrival)
+	for index := range buffered[1:] {
+		f.addPacket(&buffered[1+index].rtpPacket, buffered[1+index].arrival)
 	}
 }
 

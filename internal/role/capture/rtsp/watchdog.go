@@ -54,7 +54,8 @@ func (w *watchdog) checkProgress(waited time.Duration, packetCount int, frames *
 	withoutValidFrame := w.validFrames.updateElapsed(frames.validCount, waited)
 	if w.deliveredFrames.updateElapsed(frames.deliveredCount, waited) > keyframeTimeout {
 		return newError(cluster.CauseCorruptStream,
-			"camera sent no keyframe with parameter sets for %v: set its keyframe interval to 60 s or less", keyframeTimeout)
+			"camera sent no keyframe with parameter sets for %v: set its keyframe interval to 60 s or less, or "+
+				"declare intra_refresh if it has no keyframes", keyframeTimeout)
 	}
 	if withoutValidFrame < minSilenceTimeout {
 		return nil

@@ -17,7 +17,7 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 		MainURL: RedactURL(spec.MainURL), SubURL: RedactURL(spec.SubURL), Username: spec.Username,
 		Name: spec.Name, Site: spec.Site, BitrateMbps: spec.BitrateMbps, TLSFingerprint: spec.TLSFingerprint,
 		Priority: string(spec.Priority), Detector: string(spec.Detector), Zones: make([]api.Zone, len(spec.Zones)),
-		ZoneSettings: formatZoneSettings(spec.ZoneSettings),
+		ZoneSettings: formatZoneSettings(spec.ZoneSettings), IntraRefresh: spec.IntraRefresh,
 	}
 	for index, zone := range spec.Zones {
 		public.Zones[index] = api.Zone(zone)

@@ -57,7 +57,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 			cluster.PriorityCritical),
 		Detector: parseChoice(p, "body.detector", input.Detector, cluster.DetectorMotion, cluster.DetectorInference,
 			cluster.DetectorSynthetic),
-		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint),
+		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint), IntraRefresh: input.IntraRefresh,
 	}
 	if p.hasPassword {
 		p.spec.Password = *input.Password

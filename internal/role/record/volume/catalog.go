@@ -16,6 +16,8 @@ const (
 	catalogName = "catalog"
 	// The catalog is rewritten once obsolete summaries outnumber the volumes by this many.
 	catalogSlack = 64
+	// summaryUnverified is added to the length of an extent with isUnverified.
+	summaryUnverified = 1 << 16
 )
 
 // summary is the decoded catalog frame of a volume.
@@ -40,8 +42,12 @@ func appendSummary(output []byte, v *volume) []byte {
 	return appendFrame(output, kind, func(output []byte) []byte {
 		output = appendVarints(output, prefix...)
 		for _, e := range v.extents {
+			length := int64(e.length)
+			if e.isUnverified {
+				length |= summaryUnverified
+			}
 			output = appendString(output, e.stream.camera)
-			output = appendVarints(output, int64(e.stream.epoch), int64(e.stream.watermark), int64(e.first), int64(e.length),
+			output = appendVarints(output, int64(e.stream.epoch), int64(e.stream.watermark), int64(e.first), length,
 				int64(e.start), int64(e.end-e.start), int64(e.bytes), int64(e.block.offset), int64(e.block.size))
 		}
 		return output
@@ -72,8 +78,9 @@ func parseSummary(input *decoder) (summary, error) {
 	}
 	for input.hasMore() {
 		key, watermark := streamKey{input.readString(), uint32(input.readVarint())}, uint64(input.readVarint())
+		first, length := uint64(input.readVarint()), input.readVarint()
 		e := &extent{
-			first: uint64(input.readVarint()), length: uint16(input.readVarint()), start: clock.Time(input.readVarint()),
+			first: first, length: uint16(length), isUnverified: length&summaryUnverified != 0, start: clock.Time(input.readVarint()),
 		}
 		e.end, e.bytes = e.start+clock.Time(input.readVarint()), uint32(input.readVarint())
 		e.block = blockHandle{uint32(input.readVarint()), uint32(input.readVarint())}

@@ -38,6 +38,8 @@ type extent struct {
 	start, end clock.Time
 	bytes      uint32
 	length     uint16
+	// isUnverified is the IsUnverified of each of its headers.
+	isUnverified bool
 	// isBodyUnreadable is set in an extent of one segment whose last read gave an I/O error.
 	isBodyUnreadable bool
 	// isIndexUnreadable is set while its entries can be neither read nor rebuilt.
@@ -65,6 +67,7 @@ func (e *extent) isUnreadable() bool { return e.isBodyUnreadable || e.isIndexUnr
 func summarizeEntries(entries []entry) *extent {
 	first, last := entries[0].header, entries[len(entries)-1].header
 	result := &extent{first: first.Sequence, start: first.Start, end: last.End, length: uint16(len(entries))}
+	result.isUnverified = first.IsUnverified
 	for _, stored := range entries {
 		result.bytes += stored.size
 	}
@@ -175,7 +178,8 @@ func (s *Store) addEntries(v *volume, entries []entry) {
 		header := added.header
 		key := streamKey{header.Camera, header.Epoch}
 		last := v.lastExtents[key]
-		if last != nil && last.length < maxExtentLength && last.getLast()+1 == header.Sequence && last.end == header.Start {
+		if last != nil && last.length < maxExtentLength && last.getLast()+1 == header.Sequence && last.end == header.Start &&
+			last.isUnverified == header.IsUnverified {
 			*last.entries = append(*last.entries, added)
 			last.length, last.end, last.bytes = last.length+1, header.End, last.bytes+added.size
 			s.extendBounds(last, header.Watermark)

@@ -93,7 +93,9 @@ func (s *Store) ListRuns(_ context.Context, camera string, epoch uint32, interva
 	runs := make([]segment.Run, 0, max(min(t.countStartingBefore(interval.End)-first, limit), 0)+outerRunCount)
 	for _, e := range t.extents[first:] {
 		isPastInterval := e.start >= interval.End && (len(runs) == 0 || e.first > runs[len(runs)-1].Last)
-		runs = appendRun(runs, e.getRun())
+		run := e.getRun()
+		run.IsUnverified = e.isUnverified
+		runs = appendRun(runs, run)
 		if len(runs) > 1 && runs[1].End <= interval.Start {
 			runs = runs[1:] // Only the nearest run before interval is returned.
 		}

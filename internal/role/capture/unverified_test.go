@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
@@ -79,12 +80,7 @@ func startPausingProxy(t *testing.T, cameraURL string, onResume func()) string {
 	})
 }
 
-// soleNodeControl is the view of a cluster's only capture node.
-type soleNodeControl struct{ controlClient }
-
-func (soleNodeControl) HasSuccessor() bool { return false }
-
-func TestOrderlyStopKeepsTheFramesThatAreHeldAfterAPause(t *testing.T) {
+func TestVideoAfterAnUnexplainedJumpIsStoredAtOnceAndUnverifiedUntilTheKeyframe(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		source := startRTSPCamera(t, proxyPauseDuration,
 			simulator.Behavior{NoSenderReports: true, SessionStart: simulator.StartAtNextKeyframe})
@@ -96,16 +92,18 @@ func TestOrderlyStopKeepsTheFramesThatAreHeldAfterAPause(t *testing.T) {
 			})
 		})
 		c.assignCamera("owner", "")
-		p := c.startRTSPPipeline("owner")
-		hasVideoAfterPause := func() bool {
-			return resumedAt.load() != 0 && p.reception.segmenter.getReceivedUntil() > resumedAt.load().Add(-proxyPauseDuration/2)
-		}
-		waitUntil(t, "the camera has resumed", func() bool { return p.reception.getProgress().IsHoldingFrames() || hasVideoAfterPause() })
+		c.startRTSPPipeline("owner")
+		waitUntil(t, "the camera has resumed", func() bool { return resumedAt.load() != 0 })
+		time.Sleep(5 * time.Second)
 
-		cameras := &supervisor{services: &services{control: soleNodeControl{}}, pipelines: map[string]*pipeline{testCameraID: p}}
-		waitUntil(t, "the node may stop", func() bool { return !cameras.shouldDelayStop() })
-		p.stop()
-		waitUntil(t, "the session has ended", func() bool { return !p.backlog.isReceiving.Load() })
-		require.True(t, hasVideoAfterPause())
+		coverage, err := c.reader.ListRuns(t.Context(), testCameraID, clock.Interval{End: clock.MaxTime})
+		require.NoError(t, err)
+		require.Len(t, coverage.Runs, 3)
+		before, unverified, after := coverage.Runs[0], coverage.Runs[1], coverage.Runs[2]
+		require.Equal(t, []bool{false, true, false}, []bool{before.IsUnverified, unverified.IsUnverified, after.IsUnverified})
+		require.Equal(t, clock.Interval{Start: before.End, End: after.Start}, unverified.Interval())
+		const tolerance = float64(100 * time.Millisecond)
+		require.InDelta(t, -proxyPauseDuration, unverified.Start.Sub(resumedAt.load()), tolerance)
+		require.InDelta(t, 20*defaultFrameInterval, unverified.End.Sub(resumedAt.load()), tolerance)
 	})
 }
