@@ -37,6 +37,7 @@ type Loss struct {
 	Cause          string     `json:"cause" doc:"disk_full or data_lost."`
 	DetectedAt     time.Time  `json:"detected_at"`
 	AcknowledgedAt *time.Time `json:"acknowledged_at"`
+	Holds          []string   `json:"holds,omitempty" doc:"IDs of the holds that cover some of this video."`
 }
 
 // LossAcknowledgement is the body of POST /losses/acknowledge.

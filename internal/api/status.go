@@ -84,7 +84,7 @@ type Node struct {
 	FailureDomain string        `json:"failure_domain,omitempty" doc:"Rack or room of the machine, if one is named."`
 	Address       string        `json:"address"`
 	State         string        `json:"state" doc:"active, draining, decommissioning or removed."`
-	Alive         bool          `json:"alive"`
+	Alive         bool          `json:"alive" doc:"Without a control_leader, only the last known state, and false for control nodes."`
 	Version       string        `json:"version,omitempty" doc:"Absent for a node that has not reported, or that runs the first release."`
 	FormatVersion int           `json:"format_version" doc:"The highest cluster version that the node supports."`
 	EventMember   bool          `json:"event_member,omitempty" doc:"The record node is in the group that stores all events. A new member is marked once the group has copied them."`

@@ -101,8 +101,8 @@ func (lossListCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	return printList(s, losses, "CAMERA START END CAUSE DETECTED ACKNOWLEDGED", func(loss api.Loss) []any {
-		return []any{loss.Camera, loss.Start, loss.End, loss.Cause, loss.DetectedAt, loss.AcknowledgedAt}
+	return printList(s, losses, "CAMERA START END CAUSE DETECTED ACKNOWLEDGED HOLDS", func(loss api.Loss) []any {
+		return []any{loss.Camera, loss.Start, loss.End, loss.Cause, loss.DetectedAt, loss.AcknowledgedAt, loss.Holds}
 	})
 }
 

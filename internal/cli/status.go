@@ -36,7 +36,7 @@ func (c *StatusCommand) Run(ctx context.Context, s *Session) error {
 			Coverage []api.CoverageGroup `json:"coverage"`
 		}{status, coverage.Groups})
 	} else {
-		err = errors.Join(printRows(buildStatusRows(status)), c.printNodes(status.Nodes),
+		err = errors.Join(printRows(buildStatusRows(status)), c.printNodes(status),
 			printProblems(status.Problems, coverage.Groups))
 	}
 	if err == nil && c.Check && (!status.Healthy || len(coverage.Groups) > 0) {
@@ -107,12 +107,21 @@ func describeRepair(repair api.Repair) string {
 		formatBytes(repair.PendingBytes), formatBytes(repair.BytesPerSecond), timeLeft, formatBytes(repair.SingleCopyBytes))
 }
 
-func (c *StatusCommand) printNodes(nodes []api.Node) error {
+func (c *StatusCommand) printNodes(status api.Status) error {
+	nodes := status.Nodes
+	hasLeader := status.ControlLeader != ""
 	if totalCount := len(nodes); !c.Nodes && totalCount > maxListedNodes {
+		if !hasLeader {
+			fmt.Printf("\nWithout a control leader, it is unknown which of the %d nodes are up. --nodes lists them.\n", totalCount)
+			return nil
+		}
 		nodes = slices.DeleteFunc(nodes, func(node api.Node) bool { return node.Alive && node.State == nodeActive })
 		fmt.Printf("\n%d of %d nodes are up and active. --nodes lists them.\n", totalCount-len(nodes), totalCount)
 	}
 	return printSection(nodes, "NODE ROLE MACHINE STATE LOAD VERSION", func(node api.Node) []any {
+		if !hasLeader && node.State != "removed" {
+			return []any{node.Name, node.Role, node.Machine, "unknown", "", node.Version}
+		}
 		if !node.Alive {
 			return []any{node.Name, node.Role, node.Machine, node.State + ", DOWN", "", node.Version}
 		}

@@ -77,7 +77,7 @@ test('a lost reply causes no error and no second note, and what is typed meanwhi
   await getRow(page, 'south-2').click();
   const note = page.getByLabel('Note');
   await page.route(
-    '**/acknowledge',
+    '**/acknowledge*',
     async (route) => {
       await route.fetch();
       await note.fill('first second');
@@ -157,7 +157,7 @@ test('the most urgent alert is named on every screen, although a normal one is n
 
 test('an action that fails after another alert was selected is reported', async () => {
   const page = await signIn();
-  await page.route('**/acknowledge', async (route) => {
+  await page.route('**/acknowledge*', async (route) => {
     await getRow(page, 'south-6').click();
     await route.fulfill({ status: 403, json: { detail: 'refused' } });
   });
@@ -171,7 +171,7 @@ test('a note undoes no reopening, and a resolve after a lost reply and a reopeni
   const [alert] = await listAlerts('south-7');
   const reopenAlert = () => cluster.requestJson('POST', `/alerts/${alert?.id ?? ''}/reopen`, {});
   await getRow(page, 'south-7').click();
-  await page.route('**/resolve', (route) => route.fetch().then(() => route.abort()));
+  await page.route('**/resolve*', (route) => route.fetch().then(() => route.abort()));
   await getButton(page, 'Resolve').click();
   await page.getByLabel('Selected alert').getByText('does not respond').waitFor();
   await page.unrouteAll();
@@ -184,6 +184,49 @@ test('a note undoes no reopening, and a resolve after a lost reply and a reopeni
   await getButton(page, 'Add note').click();
   await page.getByLabel('History').getByText('a cleaner').waitFor();
   expect(await listAlerts('south-7')).toMatchObject([{ state: 'open' }]);
+});
+
+test('a delayed resolve undoes no reopening, and says so', async () => {
+  const page = await signIn();
+  const [alert] = await listAlerts('south-9');
+  await getRow(page, 'south-9').click();
+  await page.route('**/resolve*', async (route) => {
+    for (const action of ['resolve', 'reopen'])
+      await cluster.requestJson('POST', `/alerts/${alert?.id ?? ''}/${action}`, {});
+    await route.continue();
+  });
+  await getButton(page, 'Resolve').click();
+  await page.getByLabel('Selected alert').getByText('reopened meanwhile').waitFor();
+  expect(await listAlerts('south-9')).toMatchObject([{ state: 'open' }]);
+});
+
+test('a lost site leaves the filter, and a late reply does not bring its alert back', async () => {
+  await cluster.putUser('wu', 'operator');
+  const page = await signInWithPassword(cluster.readClusterFile().api_url, 'wu');
+  await page.getByLabel('Site', { exact: true }).selectOption('South');
+  await getRow(page, 'south-9').click();
+  await page.route('**/acknowledge*', async (route) => {
+    const response = await route.fetch();
+    await cluster.requestJson('PUT', '/users/wu', { role: 'operator', sites: ['Suárez'] });
+    await getRow(page, 'north-2').waitFor();
+    await route.fulfill({ response });
+  });
+  const reply = page.waitForResponse('**/acknowledge*');
+  await getButton(page, 'Acknowledge').click();
+  await (await reply).finished();
+  await page.waitForTimeout(500);
+  expect(await getRow(page, 'south-9').count()).toBe(0);
+});
+
+test('without a control leader, the cluster screen shows no figure as zero and no node as up', async () => {
+  const page = await signIn();
+  const status = await cluster.requestJson<Status>('GET', '/status');
+  await page.route('**/status', (route) =>
+    route.fulfill({ json: { ...status, time: encodeTime(Date.now()), control_leader: '' } }),
+  );
+  await openScreen(page, 'Cluster');
+  await page.getByText('No control leader').first().waitFor();
+  expect(await page.getByRole('main').innerText()).not.toMatch(/Nothing to repair|\bUp\b/);
 });
 
 test('an open alert is listed two days later', async () => {

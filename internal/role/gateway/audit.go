@@ -51,10 +51,17 @@ func (s *auditService) addRoutes(routes *router) {
 	}, s.listAuditEntries)
 }
 
+// relatedActions has the other routes to the same video, which a search for an action must not miss.
+var relatedActions = map[string][]string{
+	"export_evidence":     {"export_evidence_zip", "export_case"},
+	"export_evidence_zip": {"export_case"},
+	"view_live":           {"view_live_stream"},
+}
+
 type listAuditInput struct {
 	EventQuery
 	User   string `query:"user" doc:"A user's name, in any letter case."`
-	Action string `query:"action" doc:"An operation ID."`
+	Action string `query:"action" doc:"An operation ID. export_evidence selects every export with a signed manifest, export_evidence_zip those with video, and view_live every live view."`
 }
 
 func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*jsonReply[api.Page[api.AuditEntry]], error) {
@@ -63,7 +70,10 @@ func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*
 		return nil, err
 	}
 	query.requireLabel(eventlog.UserField, strings.ToLower(input.User))
-	query.requireLabel(eventlog.ActionField, input.Action)
+	actions := append([]string{input.Action}, relatedActions[input.Action]...)
+	if input.Action != "" {
+		query.Labels = append(query.Labels, makeLabels(eventlog.ActionField, actions...))
+	}
 	entries, next, err := readEventPage(call, s.eventReader, call, query, func(events []cluster.Event) ([]*api.AuditEntry, error) {
 		entries := make([]*api.AuditEntry, len(events))
 		for index := range events {
@@ -73,7 +83,7 @@ func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*
 			}
 			entry.Object, entry.Site = describeObject(entry.Path), s.directory.getEventSite(&events[index])
 			if (input.User == "" || strings.EqualFold(entry.User, input.User)) &&
-				(input.Action == "" || entry.Action == input.Action) {
+				(input.Action == "" || slices.Contains(actions, entry.Action)) {
 				entries[index] = &entry
 			}
 		}

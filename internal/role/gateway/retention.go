@@ -111,6 +111,7 @@ func (s *clusterService) listLosses(call *request, input *listLossesInput) (*jso
 			losses = append(losses, api.Loss{
 				Camera: camera.ID, Interval: convertInterval(loss.Interval), Cause: string(loss.Cause),
 				DetectedAt: loss.DetectedAt.Std(), AcknowledgedAt: api.ConvertOptionalTime(loss.AcknowledgedAt),
+				Holds: convertSlice(listCameraHolds(call, camera, loss.Interval), func(hold api.Hold) string { return hold.ID }),
 			})
 		}
 	}

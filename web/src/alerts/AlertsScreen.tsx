@@ -65,7 +65,7 @@ export function AlertsScreen() {
             renderRow={(alert) => <AlertRow alert={alert} isSelected={alert === selected} />}
             placeholder={
               isAlertListComplete.value && !filterError ? (
-                <EmptyState icon={BellOff} title={`No ${alertFilter.value.state} alerts`} />
+                <EmptyList />
               ) : (
                 <EmptyState title="Waiting for the list of alerts…" />
               )
@@ -79,6 +79,17 @@ export function AlertsScreen() {
         {selected ? <AlertDetail key={selected.id} alert={selected} /> : <EmptyState title="No alert selected" />}
       </aside>
     </main>
+  );
+}
+
+function EmptyList() {
+  const { state, start, end } = alertFilter.value;
+  if (state !== 'resolved' || start !== undefined || end !== undefined)
+    return <EmptyState icon={BellOff} title={`No ${state} alerts`} />;
+  return (
+    <EmptyState icon={BellOff} title="No resolved alerts in the last 24 hours">
+      Set From to load older ones.
+    </EmptyState>
   );
 }
 

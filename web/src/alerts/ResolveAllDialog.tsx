@@ -28,16 +28,22 @@ export function ResolveAllDialog({ alerts }: { alerts: TrackedAlert[] }) {
 
   async function resolveAlerts() {
     let hasEnded = false;
+    let missingCount = 0;
     async function resolveAlert(alert: TrackedAlert) {
       if (hasEnded || unmountSignal.aborted) return;
       const current = findAlert(alert.id);
-      if (current && isIncluded(current)) await submitAlertAction(alert, 'resolve', note);
+      if (!current) missingCount++;
+      else if (isIncluded(current)) await submitAlertAction(current, 'resolve', note);
       setDoneCount((count) => count + 1);
     }
     setDoneCount(0);
     await Promise.all(included.map((alert) => limitRequests(() => resolveAlert(alert)))).finally(
       () => (hasEnded = true),
     );
+    if (missingCount > 0)
+      throw new Error(
+        `${formatQuantity(missingCount, 'alert')} left your list, and so stayed unresolved. Check your sites.`,
+      );
   }
 
   return (

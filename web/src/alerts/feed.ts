@@ -12,6 +12,7 @@ import { applyGrant } from '../state/session';
 import type { FeedMessage } from './feed-worker';
 import { playSound } from './sound';
 import { isAlertListTruncated, MAX_ALERT_COUNT, retainSites, storeAlert, storeUpdate } from './store';
+import { retainSiteFilter } from './view-state';
 
 /** Older alerts are loaded only while they are unresolved. */
 export const HISTORY_DURATION_MS = DAY;
@@ -85,6 +86,7 @@ function applyFeedState({ complete, role, sites }: FeedState): void {
   if (previousFilter !== undefined) reloadHistory();
   previousFilter = filter;
   retainSites(sites);
+  retainSiteFilter(sites);
   applyGrant({ role, sites });
 }
 

@@ -14,14 +14,16 @@ const RECENT_DURATION_MS = 20 * SECOND;
 /** An action is sent once for each of these timeouts, until a reply arrives. */
 const ACTION_TIMEOUTS_MS = [3 * SECOND, 6 * SECOND, 12 * SECOND];
 
-/** The action that only adds a note to an alert in each state. */
-const NOTE_ACTIONS = { open: undefined, acknowledged: 'acknowledge', resolved: 'resolve' };
+const ACTION_STATES = { acknowledge: 'acknowledged', resolve: 'resolved', reopen: 'open' };
 
 /** The idempotency keys of the actions that have no reply, so that the operator's own retry is no second action. */
 const unconfirmedKeys = new Map<string, string>();
 const alertSet = new AlertSet(MAX_ALERT_COUNT);
 let isPublishScheduled = false;
 let publishTime = -Infinity;
+/** The sites that the user may see. An empty list means all sites. */
+let grantedSites: string[] = [];
+const isGranted = ({ site }: Alert) => grantedSites.length === 0 || grantedSites.includes(site);
 
 /** Every known alert, with the most urgent first. */
 export const alerts = signal<TrackedAlert[]>([]);
@@ -52,10 +54,10 @@ function publishAlerts(): void {
   isAlertListTruncated.value ||= alertSet.hasOverflowed;
 }
 
-/** Returns true if the alert is new. */
+/** Returns true if the alert is new. It ignores one of a site that the user has lost since the request. */
 export function storeAlert(alert: Alert, wasDeliveredLate = false): boolean {
   schedulePublish();
-  return alertSet.addAlert(alert, wasDeliveredLate);
+  return isGranted(alert) && alertSet.addAlert(alert, wasDeliveredLate);
 }
 
 /** Returns false if the update's alert is unknown. */
@@ -66,8 +68,8 @@ export function storeUpdate(update: AlertUpdate): boolean {
 
 /** Deletes the alerts of every other site. An empty list means all sites. */
 export function retainSites(sites: string[]): void {
-  if (sites.length === 0) return;
-  for (const alert of alertSet.sortAndTrim()) if (!sites.includes(alert.site)) alertSet.deleteEntry(alert);
+  grantedSites = sites;
+  for (const alert of alertSet.sortAndTrim()) if (!isGranted(alert)) alertSet.deleteEntry(alert);
   schedulePublish();
 }
 
@@ -81,22 +83,28 @@ export async function submitAlertAction(alert: TrackedAlert, action: AlertAction
   const description = JSON.stringify([id, action, note.trim(), reopenCount]);
   const body = {
     note: note.trim(),
-    // With reopen_count, a note undoes no reopening that the operator has not seen.
-    reopen_count: action === NOTE_ACTIONS[alert.state] ? reopenCount : undefined,
+    // With reopen_count, the action undoes no reopening that the operator has not seen.
+    reopen_count: reopenCount,
     idempotency_key: unconfirmedKeys.get(description) ?? crypto.randomUUID(),
   };
   unconfirmedKeys.set(description, body.idempotency_key);
   let lastError: unknown;
   for (const timeoutMs of ACTION_TIMEOUTS_MS) {
     if (lastError) await new Promise((resolve) => setTimeout(resolve, SECOND));
+    let updated: Alert;
     try {
-      storeAlert(await updateAlert(id, action, body, AbortSignal.timeout(timeoutMs)));
-      unconfirmedKeys.delete(description);
-      return;
+      updated = await updateAlert(id, action, body, AbortSignal.timeout(timeoutMs));
     } catch (error) {
       if (error instanceof ApiError && error.status < 500) throw error;
       lastError = error;
+      continue;
     }
+    storeAlert(updated);
+    unconfirmedKeys.delete(description);
+    const isNote = ACTION_STATES[action] === alert.state;
+    if (!isNote && action !== 'reopen' && updated.reopen_count > reopenCount && updated.state === 'open')
+      throw new Error('The alert was reopened meanwhile, and stays open.');
+    return;
   }
   throw lastError;
 }

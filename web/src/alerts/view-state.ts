@@ -88,6 +88,13 @@ export function changeFilter(filter: AlertFilter): void {
   });
 }
 
+/** Clears a filter for a site outside sites. An empty list means all sites. */
+export function retainSiteFilter(sites: string[]): void {
+  const filter = alertFilter.value;
+  if (filter.site === undefined || sites.length === 0 || sites.includes(filter.site)) return;
+  changeFilter({ ...filter, site: undefined, camera: undefined });
+}
+
 export function selectAlert(alert: Alert | undefined): void {
   selection.value = alert;
 }

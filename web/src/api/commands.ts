@@ -23,7 +23,7 @@ export const putLayout = (body: api.Layout) => requestJson('PUT', '/session/layo
 export const updateAlert = (
   id: string,
   action: api.AlertAction,
-  { reopen_count, ...body }: { note: string; reopen_count?: number; idempotency_key: string },
+  { reopen_count, ...body }: { note: string; reopen_count: number; idempotency_key: string },
   signal: AbortSignal,
 ) =>
   requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { parameters: { reopen_count }, body, signal });

@@ -11,7 +11,8 @@ const SCALE_TO_BUDGET_RATIO = 1.2;
 interface BudgetPlotProps {
   title: string;
   budget: number;
-  currentValue: number;
+  /** Undefined while it is unknown. */
+  currentValue?: number;
   interval: Interval;
   samples: { time: number; value: number }[];
 }
@@ -22,7 +23,7 @@ export function BudgetPlot({ title, budget, currentValue, interval, samples }: B
   const getX = (time: number) => left + clamp(getFraction(interval, time), 0, 1) * (right - left);
   const getY = (value: number) =>
     bottom - clamp(value / (budget * SCALE_TO_BUDGET_RATIO), 0, 1) * (bottom - MARGIN.top);
-  const peak = Math.max(currentValue, ...samples.map((sample) => sample.value));
+  const peak = Math.max(currentValue ?? 0, ...samples.map((sample) => sample.value));
   const gridValues = Array.from({ length: budget / SECOND + 1 }, (_, index) => index * SECOND);
   const renderValue = (value: number) => (
     <strong class={value > budget ? 'over-budget' : ''}>{formatLatency(value)}</strong>
@@ -32,7 +33,8 @@ export function BudgetPlot({ title, budget, currentValue, interval, samples }: B
     <figure class="budget-plot">
       <figcaption class="row">
         <span class="grow">{title}</span>
-        <small>now</small> {renderValue(currentValue)} <small>peak</small> {renderValue(peak)}
+        <small>now</small> {currentValue === undefined ? 'unknown' : renderValue(currentValue)} <small>peak</small>{' '}
+        {renderValue(peak)}
       </figcaption>
       <div ref={ref}>
         <svg width={width} height={height} role="img" aria-label={`${title} over time`}>

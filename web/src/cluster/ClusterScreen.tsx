@@ -16,7 +16,7 @@ export function ClusterScreen() {
       <LatencyPanel status={status} />
       <ProblemPanel status={status} />
       <NodePanel status={status} />
-      <AdmissionPanel resources={status.resources} />
+      {status.control_leader && <AdmissionPanel resources={status.resources} />}
     </main>
   );
 }

@@ -8,7 +8,7 @@ import { FULL_SAMPLING_FPS } from './budgets';
 import { RetentionDialog } from './RetentionDialog';
 
 export function ClusterStatistics({ status }: { status: Status }) {
-  const { cameras, storage } = status;
+  const { cameras } = status;
   return (
     <div class="columns full-width">
       <Statistic
@@ -16,8 +16,26 @@ export function ClusterStatistics({ status }: { status: Status }) {
         value={`${formatCount(cameras.recording)} / ${formatCount(cameras.total)}`}
         severity={cameras.recording < cameras.total ? 'danger' : undefined}
       >
-        cameras, {formatBitrate(status.ingest_mbps)}
+        cameras{status.control_leader && `, ${formatBitrate(status.ingest_mbps)}`}
       </Statistic>
+      {status.control_leader ? (
+        <LeaderStatistics status={status} />
+      ) : (
+        ['Detection', 'Storage', 'Retention that the disks hold', 'Single-copy video'].map((label) => (
+          <Statistic key={label} label={label} value="Unknown" severity="warning">
+            No control leader
+          </Statistic>
+        ))
+      )}
+    </div>
+  );
+}
+
+/** The figures that only the control leader knows. */
+function LeaderStatistics({ status }: { status: Status }) {
+  const { storage } = status;
+  return (
+    <>
       <Statistic
         label="Detection"
         value={`${formatCount(status.detection_fps)} frames/s`}
@@ -32,7 +50,7 @@ export function ClusterStatistics({ status }: { status: Status }) {
       </Statistic>
       <RetentionStatistic storage={storage} />
       <RepairStatistic repair={storage.repair} />
-    </div>
+    </>
   );
 }
 

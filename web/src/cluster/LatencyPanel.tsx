@@ -43,7 +43,7 @@ export function LatencyPanel({ status }: { status: Status }) {
             key={field}
             title={title}
             budget={budget}
-            currentValue={status[field]}
+            currentValue={status.control_leader ? status[field] : undefined}
             interval={{ start: end - span, end }}
             samples={data?.items.map((sample) => ({ time: Date.parse(sample.time), value: sample[field] })) ?? []}
           />

@@ -17,7 +17,7 @@ const SEVERITY_ORDER: Severity[] = ['danger', 'warning', 'info', 'ok', 'neutral'
 
 export function getNodeHealth(node: ClusterNode, hasLeader = true): { severity: Severity; title: string } {
   if (node.state === 'removed') return { severity: 'neutral', title: 'Removed' };
-  if (node.role === 'control' && !hasLeader) return { severity: 'danger', title: 'Unknown' };
+  if (!hasLeader) return { severity: 'warning', title: 'Unknown' };
   if (!node.alive && !node.decommission?.declared_dead) return { severity: 'danger', title: 'Down' };
   if (node.state === 'decommissioning') return { severity: 'info', title: 'Decommissioning' };
   if (node.record?.alarms?.length) return { severity: 'danger', title: 'Storage alarm' };
@@ -51,7 +51,7 @@ export function describeLoad(
     const { remaining_bytes, waiting_for } = decommission;
     return `${formatBytes(remaining_bytes)} left to copy${waiting_for ? ` · waiting for ${waiting_for.join(', ')}` : ''}`;
   }
-  if (!alive) return '';
+  if (!alive || !controlLeader) return '';
   if (role === 'control') return name === controlLeader ? 'Leader' : 'Follower';
   const parts: string[] = [];
   if (capture) {

@@ -155,14 +155,16 @@ interface FilterSelectProps extends FieldProps<string | undefined> {
 }
 
 export function FilterSelect({ label, allLabel, options, value, onChange, formatOption }: FilterSelectProps) {
+  // A value that is no longer offered still filters, so it must not look like allLabel.
+  const choices = value === undefined || options.includes(value) ? options : [value, ...options];
   return (
     <select
       aria-label={label}
-      disabled={options.length === 0}
-      onChange={(event) => onChange(options[event.currentTarget.selectedIndex - 1])}
+      disabled={choices.length === 0}
+      onChange={(event) => onChange(choices[event.currentTarget.selectedIndex - 1])}
     >
       <option selected={value === undefined}>{allLabel}</option>
-      {options.map((option) => (
+      {choices.map((option) => (
         <option key={option} selected={option === value}>
           {formatOption(option)}
         </option>

@@ -130,8 +130,8 @@ func (c *Cluster) ListHistory(interval clock.Interval, maxCount int) []api.Statu
 func buildReportFromView(control Control) controlclient.Status {
 	report := controlclient.Status{Settings: control.GetSettings(), Warnings: []controlclient.Warning{{
 		Code: "control_unavailable",
-		Message: "no control leader answers. Recording, alerts and playback continue, but changes and failover do not, " +
-			"and node states are the last known ones: restore a majority of the control nodes or, if those that are " +
+		Message: "no control leader answers, so nothing changes or fails over, and the nodes' states are unknown. A camera " +
+			"is recorded only while its capture node and two of its record nodes run: restore a majority of the control nodes or, if those that are " +
 			"left elect no leader, run `faircam recover-quorum` on one",
 	}}}
 	cameraCounts := map[string]int{}
