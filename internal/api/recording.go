@@ -61,9 +61,10 @@ type Hold struct {
 	ID     string `json:"id"`
 	Camera string `json:"camera"`
 	HoldRequest
-	Pending   bool      `json:"pending" doc:"True until every record node with the video has stored the hold. Until then, a node that control cannot reach may delete its copy."`
-	CreatedBy string    `json:"created_by"`
-	CreatedAt time.Time `json:"created_at"`
+	Pending   bool       `json:"pending" doc:"True until every record node with the video has stored the hold. Until then, a node that control cannot reach may delete its copy."`
+	Lost      []Interval `json:"lost,omitempty" doc:"The parts whose video was recorded and is lost."`
+	CreatedBy string     `json:"created_by"`
+	CreatedAt time.Time  `json:"created_at"`
 }
 
 // PlaybackLinkRequest is the body of POST /cameras/{id}/playback-links.

@@ -52,8 +52,8 @@ func (c *holdListCommand) Run(ctx context.Context, s *Session) error {
 }
 
 func printHolds(s *Session, holds []api.Hold) error {
-	return printList(s, holds, "ID CAMERA START END PENDING CREATED_BY REASON", func(hold api.Hold) []any {
-		return []any{hold.ID, hold.Camera, hold.Start, hold.End, hold.Pending, hold.CreatedBy, hold.Reason}
+	return printList(s, holds, "ID CAMERA START END PENDING LOST CREATED_BY REASON", func(hold api.Hold) []any {
+		return []any{hold.ID, hold.Camera, hold.Start, hold.End, hold.Pending, len(hold.Lost) > 0, hold.CreatedBy, hold.Reason}
 	})
 }
 

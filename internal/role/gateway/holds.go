@@ -137,7 +137,7 @@ func (s *holdService) createHold(call *request, input *createHoldInput) (*jsonRe
 	defer cancel()
 	stored, found := s.control.WaitForHold(ctx, call.camera.ID, hold.ID)
 	hold.IsPending = !found || stored.IsPending
-	return replyWith(convertHold(call.camera.ID, hold))
+	return replyWith(convertHold(&call.camera, hold))
 }
 
 // putUnlessHeld stores hold, or returns the one that an earlier attempt of the same request has stored.
@@ -197,7 +197,7 @@ func listCameraHolds(call *request, camera *cluster.Camera, interval clock.Inter
 	holds := []api.Hold{}
 	for _, hold := range camera.Holds {
 		if hold.Interval.Overlaps(interval) && call.mayReadHold(camera, hold) {
-			holds = append(holds, convertHold(camera.ID, hold))
+			holds = append(holds, convertHold(camera, hold))
 		}
 	}
 	slices.SortFunc(holds, func(a, b api.Hold) int { return cmp.Or(a.Start.Compare(b.Start), cmp.Compare(a.ID, b.ID)) })
@@ -209,9 +209,17 @@ func getHoldSortKey(hold api.Hold) string {
 	return fmt.Sprintf("%s %019d %s", hold.Camera, hold.Start.UnixNano(), hold.ID)
 }
 
-func convertHold(cameraID string, hold cluster.Hold) api.Hold {
+func convertHold(camera *cluster.Camera, hold cluster.Hold) api.Hold {
+	var lost []api.Interval
+	for _, loss := range camera.Losses {
+		if loss.Interval.Overlaps(hold.Interval) {
+			lost = append(lost, convertInterval(clock.Interval{
+				Start: max(loss.Interval.Start, hold.Interval.Start), End: min(loss.Interval.End, hold.Interval.End),
+			}))
+		}
+	}
 	return api.Hold{
-		ID: hold.ID, Camera: cameraID, CreatedBy: hold.CreatedBy, CreatedAt: hold.CreatedAt.Std(),
+		ID: hold.ID, Camera: camera.ID, Lost: lost, CreatedBy: hold.CreatedBy, CreatedAt: hold.CreatedAt.Std(),
 		Pending:     hold.IsPending,
 		HoldRequest: api.HoldRequest{Start: hold.Interval.Start.Std(), End: hold.Interval.End.Std(), Reason: hold.Reason},
 	}

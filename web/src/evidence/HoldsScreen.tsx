@@ -19,6 +19,9 @@ import { Table, type Column } from '../ui/Table';
 import { ExportDialog } from './ExportDialog';
 import { PENDING_HOLD_TEXT } from './HoldDialog';
 
+const sumDurations = (intervals: { start: string; end: string }[]) =>
+  intervals.reduce((sum, interval) => sum + getDuration(parseInterval(interval)), 0);
+
 const COLUMNS: Column<Hold>[] = [
   {
     title: 'Camera',
@@ -34,8 +37,12 @@ const COLUMNS: Column<Hold>[] = [
   {
     title: 'State',
     width: '90px',
-    render: ({ pending }) =>
-      pending ? (
+    render: ({ pending, lost }) =>
+      lost ? (
+        <Badge severity="danger" title={`Lost: ${formatDuration(sumDurations(lost))} of the held video`}>
+          Lost video
+        </Badge>
+      ) : pending ? (
         <Badge severity="warning" title={PENDING_HOLD_TEXT}>
           Pending
         </Badge>
