@@ -22,7 +22,7 @@ const (
 	minFragmentCellCount = 4
 	// maxPersonArea is the share of the frame above which an object is not assumed to be one person.
 	maxPersonArea = 0.15
-	// A larger share of changed cells is a new scene: the camera has turned or switched to infrared.
+	// A larger share of changed cells is a new scene: the camera has turned.
 	maxChangedArea = 0.7
 )
 
@@ -57,7 +57,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 		a.followCamera(shift)
 	}
 	cellCount := float64(len(m.current.cells))
-	if float64(m.compareCells()) > maxChangedArea*cellCount {
+	if m.hasSwitchedInfrared() || float64(m.compareCells()) > maxChangedArea*cellCount {
 		a.restart(picture)
 		return nil
 	}

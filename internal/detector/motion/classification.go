@@ -145,7 +145,7 @@ func (m *backgroundModel) hasNewEdge(index int, gain float32, threshold int32) b
 
 // findObjects returns the components of m.foreground that are neither ghosts nor lighting.
 func (m *backgroundModel) findObjects(minCellCount int) (objects []component) {
-	for _, found := range extractComponents(&m.foreground) {
+	for _, found := range m.extractWithoutRain() {
 		switch edges := m.measureOutline(&found); {
 		case edges.isGhost() && 2*m.countStillCells(&found, 1) > len(found.cells):
 			m.hasCurrentCopy = false

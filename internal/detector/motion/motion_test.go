@@ -28,12 +28,17 @@ type entry struct {
 
 // listEntries analyzes pictureCount pictures at 5 fps, with lowerHalf as the zone.
 func listEntries(options cluster.DetectionOptions, pictureCount int, getScene func(index int) mediatest.Scene) []entry {
+	random := rand.New(rand.NewPCG(1, 2))
+	return listPictureEntries(options, pictureCount, func(index int) detector.Picture { return getScene(index).Render(random) })
+}
+
+func listPictureEntries(options cluster.DetectionOptions, pictureCount int, getPicture func(index int) detector.Picture) []entry {
 	spec := &cluster.CameraSpec{Detector: cluster.DetectorMotion, Zones: []cluster.Zone{lowerHalf}, Detection: options}
 	var analyzer Analyzer
 	var entries []entry
-	tracker, random := tracking.NewTracker(tracking.MakeConfig(spec)), rand.New(rand.NewPCG(1, 2))
+	tracker := tracking.NewTracker(tracking.MakeConfig(spec))
 	for index := range pictureCount {
-		sightings := tracking.LocateObjects(spec, analyzer.Analyze(getScene(index).Render(random), spec, isArmed), isArmed)
+		sightings := tracking.LocateObjects(spec, analyzer.Analyze(getPicture(index), spec, isArmed), isArmed)
 		for _, track := range tracker.ObserveFrame(clock.Time(time.Hour+time.Duration(index)*detector.SlotDuration),
 			sightings) {
 			feet := cluster.GetFootPosition(track.Detection.Box)
