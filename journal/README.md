@@ -43,6 +43,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Recording and storage
 
 - [Memory of the recording path](buffer-memory.md)
+- [A retention for each camera](camera-retention.md)
 - [Commit interval](commit-interval.md)
 - [Volumes of one deletion class](deletion-classes.md)
 - [The deletion simulation with three of six record nodes removed](deletion-simulation-with-half-the-nodes.md)

@@ -8,6 +8,7 @@ type Retention struct {
 	ExpiryTime       *time.Time `json:"expiry_time" doc:"Unheld video up to this time has expired."`
 	RequestedSeconds *float64   `json:"requested_seconds" doc:"A changed --retention flag that is not confirmed."`
 	Frozen           bool       `json:"frozen" doc:"After a restore, nothing expires until the retention is confirmed."`
+	ShortageBytes    int64      `json:"shortage_bytes" doc:"What the disks lack for the retentions. If it is not zero, video will be evicted early."`
 	Clock            Clock      `json:"clock"`
 }
 

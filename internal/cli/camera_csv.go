@@ -22,6 +22,7 @@ type cameraImportCommand struct {
 	File            *os.File `arg:"" help:"CSV file with the camera's field names as columns, or - for standard input."`
 	DryRun          bool     `help:"Check every row and the cluster's capacity, and change nothing."`
 	Partial         bool     `help:"Import the valid rows even if others have errors or are refused."`
+	Confirm         bool     `help:"Accept shorter retentions, which delete stored video."`
 	AllowSharedURLs bool     `name:"allow-shared-urls" help:"Accept several cameras with one stream URL."`
 	Encoding        string   `default:"utf-8" help:"Encoding of a file without a byte order mark, such as windows-1252 or gbk."`
 }
@@ -60,6 +61,9 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 		var urlErrors []*cameracsv.CellError
 		entries, urlErrors = table.RejectSharedURLs(entries, existing)
 		cellErrors = append(cellErrors, urlErrors...)
+	}
+	for index := range entries {
+		entries[index].Camera.Confirm = c.Confirm
 	}
 	result := &importResult{Errors: append([]*cameracsv.CellError{}, cellErrors...)}
 	if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {

@@ -25,6 +25,8 @@ type cameraAddCommand struct {
 	BitrateMbps    *float64 `placeholder:"4" help:"Average rate of the main stream."`
 	Priority       *string  `help:"normal (default), high or critical."`
 	Detector       *string  `help:"motion (default), inference or synthetic."`
+	Retention      *string  `placeholder:"DURATION" help:"How long its video is kept, such as 90d. \"\" is the cluster's retention."`
+	Confirm        bool     `help:"Accept a shorter retention, which deletes stored video."`
 	Zones          string   `placeholder:"JSON" help:"Polygons of [x, y] in 0..1, such as [[[0,0],[1,0],[1,0.5]]]. [] is the whole frame."`
 	ZoneSettings   string   `placeholder:"JSON" help:"Names and weekly armed periods by zone, such as [{\"name\":\"Track\",\"schedule\":[{\"start\":\"05:00\",\"end\":\"01:00\"}]}]. [] removes them."`
 	MinObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame below which an object is no intrusion. 0 is the detector's default."`
@@ -65,6 +67,8 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	setIfGiven(&spec.Name, c.Name)
 	setIfGiven(&spec.Site, c.Site)
 	setIfGiven(&spec.BitrateMbps, c.BitrateMbps)
+	setIfGiven(&spec.Retention, c.Retention)
+	spec.Confirm = c.Confirm
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)
 	setIfGiven(&spec.TLSFingerprint, c.TLSFingerprint)

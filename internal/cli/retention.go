@@ -40,6 +40,10 @@ func printRetention(s *Session, retention api.Retention) error {
 		{"Retention", formatRetention(retention.RetentionSeconds)}, {"Expired until", retention.ExpiryTime},
 		{"Cluster time", retention.Clock.Time},
 	}
+	if retention.ShortageBytes > 0 {
+		rows = append(rows, []any{"Warning", "the disks lack " + formatBytes(retention.ShortageBytes) +
+			", so the oldest video will be evicted earlier"})
+	}
 	if retention.Frozen {
 		rows = append(rows, []any{"Frozen", "nothing expires until `faircam retention set` confirms the retention"})
 	}

@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 )
@@ -72,6 +73,8 @@ type CameraSpec struct {
 	// IntraRefresh declares whether the streams use intra refresh without recovery points. See GetRefreshMode for nil.
 	IntraRefresh *bool          `cbor:"IntraRefresh,omitempty" since:"3" api:"intra_refresh"`
 	ZoneSettings []ZoneSettings `cbor:"ZoneSettings,omitempty"` // by zone index; may be shorter than Zones
+	// Retention replaces Settings.Retention unless it is zero.
+	Retention time.Duration `cbor:"Retention,omitempty" since:"3" api:"retention"`
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.
@@ -82,8 +85,8 @@ type Camera struct {
 	// DeclaredRevision is that of an admin's latest change of Spec, RemovedAt or DisarmedUntil. Unlike Revision, a restore
 	// keeps it. A node before FormatVersion2 drops it, so use GetDeclaredRevision.
 	DeclaredRevision int64 `cbor:"DeclaredRevision,omitempty"`
-	// SpecUnchangedSince is set only for record nodes, which get no DeclaredRevision. Zero means unknown.
-	SpecUnchangedSince clock.Time `cbor:"SpecUnchangedSince,omitempty"`
+	// RetentionChange is zero if Spec.Retention always was.
+	RetentionChange RetentionChange `cbor:"RetentionChange,omitzero"`
 	// AdmittedAt is the first admission. RemovedAt is non-zero while the camera is removed, and
 	// Removals lists the earlier intervals in which it was.
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`

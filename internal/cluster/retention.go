@@ -26,6 +26,8 @@ type Settings struct {
 	// BudgetExpiryTime is the ExpiryTime before the last change from a retention of 0, which made stored video before it
 	// unexpired again.
 	BudgetExpiryTime clock.Time `cbor:"BudgetExpiryTime,omitempty"`
+	// OwnExpiries replace ExpiryTime for the cameras with their own retention. Use ResolveCamera.
+	OwnExpiries [MaxOwnRetentionCount]OwnExpiry `cbor:"OwnExpiries,omitzero"`
 	// ConfirmedTime is a recent cluster time minus the clock steps that no admin has confirmed. An age that is
 	// counted from it is never overstated. Zero expires nothing.
 	ConfirmedTime clock.Time `cbor:"ConfirmedTime,omitempty"`
@@ -45,9 +47,6 @@ type Settings struct {
 	// AreRecordsMerging means that the state may also lack imports from before EpochsLostSince, and that running record
 	// nodes are about to return them. Only gateways' views have it.
 	AreRecordsMerging bool `cbor:"AreRecordsMerging,omitempty"`
-	// ChangesLostUntil is the time before which the state may lack changes that nodes have obeyed, or zero. Only record
-	// nodes' views have it.
-	ChangesLostUntil clock.Time `cbor:"ChangesLostUntil,omitempty"`
 	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
 	// zero before FormatVersion2.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`

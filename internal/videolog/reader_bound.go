@@ -103,8 +103,9 @@ func (r *Reader) addLostEpochs(coverage *Coverage, interval clock.Interval, earl
 		return
 	}
 	unknown := clock.Interval{
-		Start: max(coverage.camera.AdmittedAt, coverage.camera.ExpiredBefore, settings.ExpiryTime, settings.EpochsLostSince),
-		End:   clock.MaxTime,
+		Start: max(coverage.camera.AdmittedAt, coverage.camera.ExpiredBefore, settings.ResolveCamera(&coverage.camera).ExpiryTime,
+			settings.EpochsLostSince),
+		End: clock.MaxTime,
 	}
 	if coverage.newest.hasWriter && !coverage.isFenced {
 		unknown.End = coverage.AcknowledgedUntil

@@ -126,7 +126,7 @@ func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol
 
 func (r *Reader) getRetention(cameraID string) protocol.Retention {
 	camera, _ := r.control.GetCamera(cameraID)
-	return protocol.Retention{Camera: &camera, Settings: r.GetSettings()}
+	return protocol.Retention{Camera: &camera, Settings: r.GetSettings().ResolveCamera(&camera)}
 }
 
 // addListings merges the results of the epochs. An import's run can lie within a missing range.

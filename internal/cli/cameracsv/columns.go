@@ -67,6 +67,7 @@ var columns = []column{
 		}
 		return strconv.FormatBool(*c.IntraRefresh)
 	}},
+	{name: "retention", parse: parseRetention, format: func(c *fields) string { return c.Retention }},
 }
 
 var (
@@ -74,6 +75,7 @@ var (
 	formulaPrefix = regexp.MustCompile(`^'*[-=+@＝＋－＠\s]`)
 	// groupedNumber could have a thousands separator or a decimal comma.
 	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
+	daySuffix     = regexp.MustCompile(`(?i)\s*(d|days?)$`)
 	megabitSuffix = regexp.MustCompile(`(?i)\s*(mbps|mbit/s)$`)
 )
 
@@ -162,6 +164,12 @@ func parsePassword(camera *fields, text string) error {
 	if text != "" {
 		camera.Password = &text
 	}
+	return nil
+}
+
+// parseRetention also takes "90 days". The gateway validates the result.
+func parseRetention(camera *fields, text string) error {
+	camera.Retention = daySuffix.ReplaceAllString(text, "d")
 	return nil
 }
 

@@ -90,6 +90,8 @@ type RetentionStatus struct {
 	PendingClockStep time.Duration `cbor:"PendingClockStep,omitempty"`
 	// ClockStepBytes estimates the video, counting both copies, that a confirmation of the clock would expire.
 	ClockStepBytes int64 `cbor:"ClockStepBytes,omitempty"`
+	// ShortageBytes is by how much the stored video and the admitted cameras will exceed all disks, or zero.
+	ShortageBytes int64 `cbor:"ShortageBytes,omitempty"`
 	// LostDurations sums the unacknowledged losses of all cameras, by cause.
 	LostDurations map[cluster.GapCause]time.Duration `cbor:"LostDurations,omitempty"`
 }

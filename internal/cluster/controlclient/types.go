@@ -28,6 +28,8 @@ type CameraPut struct {
 	Spec cluster.CameraSpec `cbor:"Spec"`
 	// KeepPassword retains an existing camera's password instead of Spec.Password.
 	KeepPassword bool `cbor:"KeepPassword"`
+	// IsConfirmed accepts a Spec.Retention that can delete stored video sooner. Without it that fails with ErrConflict.
+	IsConfirmed bool `cbor:"IsConfirmed,omitempty"`
 	// Expected, if set, makes the put fail with ErrPreconditionFailed unless the camera has that declaration.
 	Expected *CameraDeclaration `cbor:"Expected,omitempty"`
 }

@@ -48,7 +48,7 @@ func (s *Store) ExpireEvents(ctx context.Context) (err error) {
 		s.expiry = expiry{lastKeys: map[cluster.EventType]*eventlog.Key{}, rescannedAt: now}
 	}
 	getExpiryTime := func(eventType cluster.EventType) clock.Time {
-		return max(settings.ConfirmedTime.Add(-cluster.ComputeEventRetention(eventType, settings.Retention)), 1)
+		return max(settings.ConfirmedTime.Add(-settings.GetEventRetention(eventType)), 1)
 	}
 	cameras := cameraCache{control: s.control, cameras: map[string]*cluster.Camera{}}
 	for _, eventType := range expiringTypes {

@@ -35,7 +35,9 @@ func (e *spaceEstimator) computeBudgetExpiry() (expiryTime clock.Time) {
 	for name, report := range e.listStayingReports() {
 		domain := e.store.nodes[name].GetFailureDomain()
 		for _, bucket := range e.listUsage(map[string]*cluster.RecordReport{name: report}, e.store.header.Settings.ExpiryTime) {
-			buckets = append(buckets, domainBucket{bucket, domain})
+			if bucket.OwnRetention == 0 {
+				buckets = append(buckets, domainBucket{bucket, domain})
+			}
 			addBytes(domain, bucket.Bytes)
 		}
 	}

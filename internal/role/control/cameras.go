@@ -26,13 +26,14 @@ type admissionTotal struct {
 
 // cameraService admits, changes and removes cameras.
 type cameraService struct {
-	store   *stateStore
-	monitor *monitor
-	clock   *clock.Clock
-	metrics *metrics
-	planner *planner.State
-	space   *spaceEstimator
-	holds   *holdService
+	store     *stateStore
+	monitor   *monitor
+	clock     *clock.Clock
+	metrics   *metrics
+	planner   *planner.State
+	space     *spaceEstimator
+	holds     *holdService
+	retention *retentionPolicy
 }
 
 func (c *cameraService) putCameras(request *controlclient.PutCamerasRequest) []controlclient.PutResult {
@@ -50,6 +51,7 @@ func (c *cameraService) putCameras(request *controlclient.PutCamerasRequest) []c
 			defer c.reserveCamera(*result.Camera, result.Created)()
 		} else if result.Changed {
 			applyAssignment(result.Camera, planner.PlaceCamera(c.planner, result.Camera))
+			c.retention.recordRetentionChange(result.Camera)
 			result.Camera.DeclaredRevision = c.store.markChanged(headerKey)
 			result.Camera.Revision = c.store.storeCamera(*result.Camera).Revision
 		}
@@ -96,6 +98,9 @@ func (c *cameraService) admitCamera(put controlclient.CameraPut, total *admissio
 		return controlclient.PutResult{Err: err}
 	}
 	if err := controlclient.CheckFieldVersions(c.store.header.Settings, &put.Spec); err != nil {
+		return controlclient.PutResult{Err: err}
+	}
+	if err := c.retention.checkCameraRetention(&camera, &put); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
 	result := controlclient.PutResult{Camera: &camera, Created: true}

@@ -87,6 +87,7 @@ func buildController(store *stateStore, config Config, monitor *monitor, metrics
 	}
 	c.admission = &cameraService{
 		store: store, monitor: monitor, clock: clock, metrics: metrics, planner: plannerState, space: c.space, holds: c.holds,
+		retention: c.retention,
 	}
 	c.nodesets = &nodesetPolicy{store: store, monitor: monitor, clock: clock, logger: logger, config: config}
 	c.epochs = &epochService{store: store, clock: clock, recovery: c.recovery, auditor: c.auditor, nodesets: c.nodesets}
@@ -129,7 +130,9 @@ func (c *controller) runMaintenance() {
 		c.store.hasPendingWork, c.lastScan = false, time.Now()
 		c.members.deleteRemovedNodes()
 		c.epochs.reassignOrphanedEpochs()
-		c.nodesets.markOutdatedNodesets()
+		if !c.recovery.mayLackEpochs() { // Otherwise no epoch opens.
+			c.nodesets.markOutdatedNodesets()
+		}
 		c.metrics.publishStatus(c.reporter.buildStatus())
 	}
 }

@@ -140,11 +140,16 @@ func (r *retentionPolicy) advanceExpiry(now clock.Time) {
 	if expiryTime > settings.ExpiryTime {
 		interval = placement.ComputeExpiryInterval(cmp.Or(settings.Retention, now.Sub(expiryTime)))
 	}
+	ownExpiries, shortestRetention := r.computeOwnExpiries(now)
+	if shortestRetention != 0 {
+		interval = min(interval, placement.ComputeExpiryInterval(shortestRetention))
+	}
 	if now.Sub(state.CommittedAt) < interval {
 		return
 	}
 	r.store.markChanged(headerKey)
 	settings.ExpiryTime, state.CommittedAt, state.DiskSpaceLimit = expiryTime, now, r.space.computeDiskSpaceLimit()
+	settings.OwnExpiries = ownExpiries
 	// The step of a new state precedes every event of a new cluster.
 	unconfirmed := sumClockSteps(state.ClockSteps, getCreationTime(state.ClockSteps))
 	settings.ConfirmedTime = max(settings.ConfirmedTime, now.Add(-unconfirmed))

@@ -84,7 +84,7 @@ func (h *holdService) admitHold(cameraID string, addedBytes float64) *controlcli
 	cameraBytes, allowedBytes := limit.GetUsage(h.store.load.Total), limit.Amount*holdAllowance
 	switch {
 	case h.store.header.Settings.Retention == 0:
-		allowedBytes = limit.Amount * maxHeldShare
+		allowedBytes = min(cameraBytes+limit.MachineAmount*maxHeldShare, limit.MachineAmount*holdAllowance)
 	case cameraBytes > limit.Amount || cameraBytes+h.store.holdIndex.heldBytes > allowedBytes:
 		// The cluster is overcommitted, as after an upgrade. It has no failure domain in reserve, and still keeps evidence.
 		allowedBytes = max(limit.MachineAmount, cameraBytes) + limit.MachineAmount*(holdAllowance-1)

@@ -91,6 +91,17 @@ type inventoryAudit struct {
 	fetch     inventoryFetcher
 	prunes    bool
 	startTime clock.Time
+	// getExpiry returns the expiry that applies to a camera.
+	getExpiry func(*cluster.Camera) auditedExpiry
+
+	silentNodes map[string]bool
+	// revised has the changed copies of cameras, each with the Revision that it was made from.
+	revised []cluster.Camera
+	done    chan struct{}
+}
+
+// auditedExpiry decides whether a camera's missing video is a loss.
+type auditedExpiry struct {
 	// expiryTime is the committed one, and getExpiryAt returns what a leader would have committed at a given time.
 	expiryTime  clock.Time
 	getExpiryAt func(clock.Time) clock.Time
@@ -103,11 +114,6 @@ type inventoryAudit struct {
 	keepsWhatFits bool
 	// lostExpiryTime is the part of obeyedExpiry that is from another state.
 	lostExpiryTime clock.Time
-
-	silentNodes map[string]bool
-	// revised has the changed copies of cameras, each with the Revision that it was made from.
-	revised []cluster.Camera
-	done    chan struct{}
 }
 
 // epochInventory unites the answers of an epoch's members.
@@ -218,37 +224,40 @@ func (l *lossAuditor) selectAuditedCameras(changedVersions map[string]storageVer
 }
 
 func (l *lossAuditor) newAudit(cameras []*cluster.Camera, prunes bool) *inventoryAudit {
-	settings, state := l.store.header.Settings, l.store.header.Retention
-	var budgetExpiry clock.Time
-	if settings.Retention == 0 {
+	clusterSettings, state := l.store.header.Settings, l.store.header.Retention
+	var budgetExpiry, reportedExpiry clock.Time
+	if clusterSettings.Retention == 0 {
 		budgetExpiry = l.retention.computeExpiry(0, l.clock.Now(), nil)
 	}
-	obeyedExpiry := settings.GetLatestExpiryTime()
 	for _, report := range l.space.listRecordReports() {
-		obeyedExpiry = max(obeyedExpiry, report.ExpiryTime)
+		reportedExpiry = max(reportedExpiry, report.ExpiryTime)
 	}
-	lostExpiryTime := settings.LostExpiryTime
-	if obeyedExpiry > settings.ExpiryTime {
-		lostExpiryTime = obeyedExpiry
+	if reportedExpiry > clusterSettings.ExpiryTime {
+		clusterSettings.LostExpiryTime = max(clusterSettings.LostExpiryTime, reportedExpiry)
 	}
-	var retentionRevision int64
-	if settings.Retention > 0 && !state.IsFrozen {
-		retentionRevision = settings.RetentionRevision
+	getExpiry := func(camera *cluster.Camera) auditedExpiry {
+		settings := clusterSettings.ResolveCamera(camera)
+		retention := settings.Retention
+		expiry := auditedExpiry{
+			expiryTime: settings.ExpiryTime, obeyedExpiry: settings.GetLatestExpiryTime(), lostExpiryTime: settings.LostExpiryTime,
+			budgetExpiryTime: settings.BudgetExpiryTime, keepsWhatFits: retention == 0 && !state.IsFrozen,
+			getExpiryAt: func(instant clock.Time) clock.Time {
+				if state.IsFrozen {
+					return 0
+				} else if retention == 0 {
+					return budgetExpiry
+				}
+				return subtractMeasuredTime(instant, retention, state.ClockSteps)
+			},
+		}
+		if retention > 0 && !state.IsFrozen {
+			expiry.retentionRevision = settings.RetentionRevision
+		}
+		return expiry
 	}
 	return &inventoryAudit{
 		cameras: cameras, nodes: maps.Clone(l.store.nodes), fetch: l.fetchInventories, prunes: prunes,
-		startTime: l.clock.Now(), expiryTime: settings.ExpiryTime, silentNodes: map[string]bool{},
-		done: make(chan struct{}), obeyedExpiry: obeyedExpiry, budgetExpiryTime: settings.BudgetExpiryTime,
-		lostExpiryTime: lostExpiryTime, retentionRevision: retentionRevision,
-		keepsWhatFits: settings.Retention == 0 && !state.IsFrozen,
-		getExpiryAt: func(instant clock.Time) clock.Time {
-			if state.IsFrozen {
-				return 0
-			} else if settings.Retention == 0 {
-				return budgetExpiry
-			}
-			return subtractMeasuredTime(instant, settings.Retention, state.ClockSteps)
-		},
+		startTime: l.clock.Now(), silentNodes: map[string]bool{}, done: make(chan struct{}), getExpiry: getExpiry,
 	}
 }
 
@@ -301,7 +310,7 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 	remaining := a.settleProvisionalLosses(stored, removeFoundVideo(stored, inventories), inventories)
 	camera.Losses = addLosses(remaining, confirmed)
 	camera.Holds = a.extendStoredIntervals(stored, inventories)
-	camera.Revived = a.extendRevivedVideo(stored, inventories)
+	camera.Revived = a.getExpiry(stored).extendRevivedVideo(stored, inventories)
 	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
 	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) ||
 		!reflect.DeepEqual(camera.Revived, stored.Revived) {
@@ -317,7 +326,7 @@ func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[
 		for _, epoch := range camera.Epochs {
 			inventory := &epochInventory{isComplete: true}
 			query := controlclient.InventoryQuery{
-				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch), Revived: a.getRevivedBounds(),
+				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch), Revived: a.getExpiry(camera).getRevivedBounds(),
 				LostTail: getLostTailBounds(camera, &epoch),
 			}
 			inventories[camera.ID][epoch.Number] = inventory

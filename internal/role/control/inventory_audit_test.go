@@ -12,6 +12,12 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
+// useExpiry returns an inventoryAudit.getExpiry that gives every camera expiry, and 5 as its expiry time at any instant.
+func useExpiry(expiry auditedExpiry) func(*cluster.Camera) auditedExpiry {
+	expiry.getExpiryAt = func(clock.Time) clock.Time { return 5 }
+	return func(*cluster.Camera) auditedExpiry { return expiry }
+}
+
 func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
 	const now, expiryTime = clock.Time(time.Hour), 25
 	type answers = map[uint32]controlclient.EpochInventory
@@ -74,9 +80,8 @@ func TestAuditFindsExactlyTheLostVideo(t *testing.T) {
 		}
 		for range 2 {
 			audit := &inventoryAudit{
-				cameras: []*cluster.Camera{camera}, nodes: nodes, startTime: now, obeyedExpiry: expiryTime,
-				budgetExpiryTime: expiryTime,
-				done:             make(chan struct{}), getExpiryAt: func(clock.Time) clock.Time { return 5 },
+				cameras: []*cluster.Camera{camera}, nodes: nodes, startTime: now, done: make(chan struct{}),
+				getExpiry: useExpiry(auditedExpiry{obeyedExpiry: expiryTime, budgetExpiryTime: expiryTime}),
 				fetch: func(_ cluster.Node, queries []controlclient.InventoryQuery) (list []controlclient.EpochInventory, _ error) {
 					for _, query := range queries {
 						list = append(list, test.answers[query.Epoch])
@@ -101,7 +106,7 @@ func TestStoredPartOfAHoldIsKnownBeforeItsConfirmationAndAfterAMerge(t *testing.
 	pending := &cluster.Camera{
 		Epochs: []cluster.Epoch{{Number: 1}}, Holds: []cluster.Hold{{ID: "hold", Interval: interval, IsPending: true}},
 	}
-	audited := &cluster.Camera{Holds: (&inventoryAudit{obeyedExpiry: 10}).extendStoredIntervals(pending,
+	audited := &cluster.Camera{Holds: (&inventoryAudit{getExpiry: useExpiry(auditedExpiry{obeyedExpiry: 10})}).extendStoredIntervals(pending,
 		map[uint32]*epochInventory{1: {held: map[clock.Interval]clock.Interval{interval: interval}}})}
 	assert.Equal(t, interval, audited.Holds[0].Stored)
 	var merged cluster.Camera
@@ -113,7 +118,8 @@ func TestHoldIsEmptyOnlyOnceEveryMemberLacksVideoOfItsWholeInterval(t *testing.T
 	interval := clock.Interval{Start: 20, End: 30}
 	camera := &cluster.Camera{Epochs: []cluster.Epoch{{Number: 1}}, Holds: []cluster.Hold{{ID: "hold", Interval: interval}}}
 	auditHold := func(startTime clock.Time, inventory epochInventory) bool {
-		camera.Holds = (&inventoryAudit{startTime: startTime}).extendStoredIntervals(camera, map[uint32]*epochInventory{1: &inventory})
+		audit := &inventoryAudit{startTime: startTime, getExpiry: useExpiry(auditedExpiry{})}
+		camera.Holds = audit.extendStoredIntervals(camera, map[uint32]*epochInventory{1: &inventory})
 		return camera.Holds[0].IsEmpty
 	}
 	assert.False(t, auditHold(25, epochInventory{isComplete: true}), "the interval has not passed")
@@ -145,7 +151,7 @@ func TestEvictionIsNoLossWithoutARetention(t *testing.T) {
 		if len(test.answers) < len(camera.Epochs[0].Nodeset) {
 			inventory.addSilence("c", true)
 		}
-		audit := &inventoryAudit{keepsWhatFits: !test.hasRetention, getExpiryAt: func(clock.Time) clock.Time { return 5 }}
+		audit := &inventoryAudit{getExpiry: useExpiry(auditedExpiry{keepsWhatFits: !test.hasRetention})}
 		losses := audit.findLosses(camera, map[uint32]*epochInventory{1: inventory})
 		assert.Equal(t, test.isListed, len(losses) > 0, name)
 	}

@@ -81,22 +81,23 @@ func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInvent
 // findLosses returns the missing video that is held or was unexpired when it was removed.
 func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint32]*epochInventory) []cluster.Loss {
 	var losses []cluster.Loss
+	expiry := a.getExpiry(camera)
 	for _, missing := range listMissingRuns(camera, inventories) {
 		inventory := inventories[missing.Epoch]
 		epoch, _ := camera.GetEpoch(missing.Epoch)
 		// Video that may be on a silent member counts only if its other copy is known to be gone.
 		isCopyGone := !inventory.isAnswerExpected && !epoch.HasWriteQuorum(inventory.overdueMembers)
-		expiredUntil := max(a.obeyedExpiry, camera.ExpiredBefore, inventory.expired.End)
+		expiredUntil := max(expiry.obeyedExpiry, camera.ExpiredBefore, inventory.expired.End)
 		if inventory.expiredSequence >= missing.Last ||
 			inventory.expired.Epoch == missing.Epoch && inventory.expired.Last >= missing.Last {
 			expiredUntil = missing.End
 		}
-		if a.keepsWhatFits {
+		if expiry.keepsWhatFits {
 			expiredUntil = max(expiredUntil, inventory.findDisplacedUntil(missing))
 		}
 		cause := cluster.CauseDataLost
 		if inventory.evictedUntil > max(missing.Start, expiredUntil) {
-			cause, expiredUntil = cluster.CauseDiskFull, max(expiredUntil, a.getExpiryAt(inventory.evictedAt))
+			cause, expiredUntil = cluster.CauseDiskFull, max(expiredUntil, expiry.getExpiryAt(inventory.evictedAt))
 		}
 		silentMembers := strings.Join(slices.Sorted(slices.Values(inventory.silentMembers)), " ")
 		addParts := func(bounds clock.Interval, cause cluster.GapCause) {
@@ -110,8 +111,8 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 		}
 		// A change of the retention from 0 makes stored video before obeyedExpiry unexpired again.
 		addParts(clock.Interval{
-			Start: max(inventory.evictedUnexpired.Start, a.expiryTime, a.getExpiryAt(inventory.evictedAt)),
-			End:   min(inventory.evictedUnexpired.End, a.budgetExpiryTime),
+			Start: max(inventory.evictedUnexpired.Start, expiry.expiryTime, expiry.getExpiryAt(inventory.evictedAt)),
+			End:   min(inventory.evictedUnexpired.End, expiry.budgetExpiryTime),
 		}, cluster.CauseDiskFull)
 		if !isCopyGone {
 			addParts(clock.Interval{Start: expiredUntil, End: inventory.evictedUntil}, cause)
@@ -121,8 +122,8 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 		for _, hold := range camera.Holds {
 			addParts(hold.Stored, cluster.CauseDataLost)
 		}
-		for _, revived := range a.listRevivedIntervals(camera) {
-			addParts(clock.Interval{Start: max(revived.Start, a.expiryTime, a.getExpiryAt(inventory.evictedAt)), End: revived.End},
+		for _, revived := range expiry.listRevivedIntervals(camera) {
+			addParts(clock.Interval{Start: max(revived.Start, expiry.expiryTime, expiry.getExpiryAt(inventory.evictedAt)), End: revived.End},
 				cluster.CauseDataLost)
 		}
 	}
@@ -199,6 +200,7 @@ func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
 	if len(camera.Holds) == 0 {
 		return camera.Holds
 	}
+	expiry := a.getExpiry(camera)
 	holds, missingRuns := slices.Clone(camera.Holds), listMissingRuns(camera, inventories)
 	for index, hold := range holds {
 		stored, isComplete := clock.Interval{}, true
@@ -211,9 +213,9 @@ func (a *inventoryAudit) extendStoredIntervals(camera *cluster.Camera,
 		holds[index].IsEmpty = stored.End == 0 && hold.Stored.End == 0 &&
 			(hold.IsEmpty || isComplete && hold.Interval.End <= a.startTime)
 		// A silent member may have later video of the hold, behind segments that expired before it was confirmed.
-		isEndKnown := isComplete || stored.End >= min(hold.Interval.End, a.obeyedExpiry)
+		isEndKnown := isComplete || stored.End >= min(hold.Interval.End, expiry.obeyedExpiry)
 		// No node obeys a later expiry time without knowing the hold, so unexpired video need not wait for its confirmation.
-		mayExpire := hold.IsPending && hold.Interval.Start < a.obeyedExpiry
+		mayExpire := hold.IsPending && hold.Interval.Start < expiry.obeyedExpiry
 		if mayExpire || stored.End == 0 || hold.Stored.End == 0 && !isEndKnown {
 			continue
 		}

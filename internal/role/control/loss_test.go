@@ -44,7 +44,7 @@ func TestLostTailRemainsInAHoleOfTheSuccessorsFirstRun(t *testing.T) {
 		}
 		for range 2 {
 			audit := &inventoryAudit{
-				cameras: []*cluster.Camera{camera}, nodes: map[string]cluster.Node{"a": {}, "b": {}}, fetch: fetchInventories,
+				getExpiry: useExpiry(auditedExpiry{}), cameras: []*cluster.Camera{camera}, nodes: map[string]cluster.Node{"a": {}, "b": {}}, fetch: fetchInventories,
 				done: make(chan struct{}),
 			}
 			if audit.run(); len(audit.revised) > 0 {

@@ -102,16 +102,6 @@ func (s *state) getEpochsLostSince() clock.Time {
 	return getRevisionTime(s.header.RecoveredRevision)
 }
 
-// getChangesLostUntil returns cluster.Settings.ChangesLostUntil. Nodes obey the lost state of a restore until their
-// credentials are accepted.
-func (h *header) getChangesLostUntil() clock.Time {
-	revision := max(h.Restore.LostBefore, h.Restore.AcceptedRevision)
-	for _, lost := range h.LostRanges {
-		revision = max(revision, lost.Before)
-	}
-	return getRevisionTime(revision)
-}
-
 // areRecordsMerging returns cluster.Settings.AreRecordsMerging.
 func (s *state) areRecordsMerging() bool {
 	return s.header.IsRecoveryUnmerged && !s.header.isRestoring() && s.countAbsentRecordNodes() < placement.CopyCount

@@ -87,8 +87,8 @@ func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *clus
 		ID: camera.ID, Revision: camera.Revision, AdmittedAt: camera.AdmittedAt, RemovedAt: camera.RemovedAt,
 		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, ReleasedHolds: camera.ReleasedHolds,
 		Losses: camera.Losses, Epochs: epochs, Removals: camera.Removals, MainURLChanges: camera.MainURLChanges,
-		Spec: cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps, Site: camera.Spec.Site}, SiteHistory: camera.SiteHistory,
-		SpecUnchangedSince: getRevisionTime(max(camera.GetDeclaredRevision(), 0)),
+		Spec:        cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps, Site: camera.Spec.Site, Retention: camera.Spec.Retention},
+		SiteHistory: camera.SiteHistory, RetentionChange: camera.RetentionChange,
 	}
 }
 
@@ -100,6 +100,7 @@ func redactCamera(camera *cluster.Camera, role cluster.Role) *cluster.Camera {
 	redacted := *camera
 	redacted.Spec = cluster.CameraSpec{
 		Site: camera.Spec.Site, BitrateMbps: camera.Spec.BitrateMbps, Priority: camera.Spec.Priority,
+		Retention: camera.Spec.Retention,
 	}
 	return &redacted
 }
@@ -112,7 +113,7 @@ func listAffectedNodes(previous, next *cluster.Camera) []string {
 	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds) ||
 		!slices.Equal(previous.ReleasedHolds, next.ReleasedHolds) || !slices.Equal(previous.Losses, next.Losses) ||
 		previous.Spec.BitrateMbps != next.Spec.BitrateMbps || !slices.Equal(previous.MainURLChanges, next.MainURLChanges) ||
-		previous.Spec.Site != next.Spec.Site
+		previous.Spec.Site != next.Spec.Site || previous.RetentionChange != next.RetentionChange
 	for before, after := previous.Epochs, next.Epochs; len(before)+len(after) > 0; {
 		switch {
 		case len(before) > 0 && len(after) > 0 && !affectsAllEpochs && areEpochsEqual(&before[0], &after[0]):

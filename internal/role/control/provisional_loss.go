@@ -20,7 +20,7 @@ func (a *inventoryAudit) settleProvisionalLosses(camera *cluster.Camera, losses 
 			continue
 		}
 		// A member may have returned with the video under a state that was lost.
-		isGivenUp := loss.Interval.Start >= a.lostExpiryTime &&
+		isGivenUp := loss.Interval.Start >= a.getExpiry(camera).lostExpiryTime &&
 			!slices.ContainsFunc(strings.Fields(loss.SilentMembers), func(name string) bool {
 				member := a.nodes[name]
 				return !member.IsDeclaredDead() || member.DownSince == 0 || member.DownSince > loss.DetectedAt

@@ -16,6 +16,7 @@ const minEpochLifetime = time.Hour
 // is removed or has reported nothing. It reports whether there were any.
 func (a *inventoryAudit) pruneEpochs(camera *cluster.Camera, inventories map[uint32]*epochInventory) bool {
 	latest, _ := camera.GetLatestEpoch()
+	expiryTime := a.getExpiry(camera).expiryTime
 	var remaining []cluster.Epoch
 	var previousEnd clock.Time // bounds the start of an epoch whose seal does not have it
 	for _, epoch := range camera.Epochs {
@@ -28,7 +29,7 @@ func (a *inventoryAudit) pruneEpochs(camera *cluster.Camera, inventories map[uin
 		isEmpty := interval.End == 0 && (!epoch.Import || epoch.Seal == nil)
 		isPrunable := closedAt != 0 && a.startTime.Sub(closedAt) > minEpochLifetime &&
 			(epoch.Number != latest.Number || camera.RemovedAt != 0) &&
-			(isEmpty || interval.End <= a.expiryTime && inventory.isComplete && !inventory.hasSegments) &&
+			(isEmpty || interval.End <= expiryTime && inventory.isComplete && !inventory.hasSegments) &&
 			!camera.IsHeld(interval)
 		if isPrunable {
 			camera.RecordPruning(interval)

@@ -16,7 +16,7 @@ func answerWithNothing(_ cluster.Node, queries []controlclient.InventoryQuery) (
 }
 
 func TestEpochOfARemoteSpoolStaysWhileItsMembersMayStoreSegments(t *testing.T) {
-	audit := &inventoryAudit{startTime: clock.Time(2 * minEpochLifetime)}
+	audit := &inventoryAudit{startTime: clock.Time(2 * minEpochLifetime), getExpiry: useExpiry(auditedExpiry{})}
 	for name, test := range map[string]struct {
 		inventory epochInventory
 		isKept    bool
@@ -46,7 +46,7 @@ func TestOnlyExpiredUnheldEpochsThatNoMemberStoresArePruned(t *testing.T) {
 		expectedNumbers []uint32
 	}{
 		"expired":           {func(inputs) {}, []uint32{4}},
-		"unexpired":         {func(i inputs) { i.audit.expiryTime = atHour(25) }, []uint32{2, 3, 4}},
+		"unexpired":         {func(i inputs) { i.audit.getExpiry = useExpiry(auditedExpiry{expiryTime: atHour(25)}) }, []uint32{2, 3, 4}},
 		"one member has it": {func(i inputs) { i.inventories[2].hasSegments = true }, []uint32{2, 4}},
 		"a member is down":  {func(i inputs) { i.inventories[3].isComplete = false }, []uint32{3, 4}},
 		"open":              {func(i inputs) { i.Epochs[1].Seal = nil }, []uint32{2, 4}},
@@ -58,7 +58,8 @@ func TestOnlyExpiredUnheldEpochsThatNoMemberStoresArePruned(t *testing.T) {
 		}, []uint32{2, 4}},
 	} {
 		given := inputs{
-			&cluster.Camera{}, &inventoryAudit{startTime: atHour(100), expiryTime: atHour(90)}, map[uint32]*epochInventory{},
+			&cluster.Camera{}, &inventoryAudit{startTime: atHour(100), getExpiry: useExpiry(auditedExpiry{expiryTime: atHour(90)})},
+			map[uint32]*epochInventory{},
 		}
 		for number := 1; number <= 4; number++ {
 			seal := &cluster.Seal{LastSequence: 1, End: atHour(10*number + 10), SealedAt: atHour(10*number + 10)}

@@ -44,7 +44,8 @@ func (m *stateMerger) mergeRecord(caller string, record *controlclient.Record) (
 		m.store.header.Settings.LostExpiryTime = latest
 	}
 	// Without a retention in either state, the expiry time follows from the disks and there is nothing to confirm.
-	hasRetention := record.Settings.Retention != 0 || m.store.header.Settings.Retention != 0
+	hasRetention := record.Settings.Retention != 0 || m.store.header.Settings.Retention != 0 ||
+		record.Settings.OwnExpiries[0].Retention != 0 || len(m.store.load.ListOwnRetentions()) > 0
 	if isLost && hasRetention && record.Revision > m.store.header.Retention.ConfirmedRevision {
 		m.retention.freezeExpiry(getRevisionTime(lostAfter))
 		// The state may have advanced under an outdated retention. No node with a newer record has obeyed it yet.
@@ -59,6 +60,9 @@ func (m *stateMerger) mergeRecord(caller string, record *controlclient.Record) (
 			continue
 		}
 		if isLost {
+			if camera.Spec.Retention != 0 { // Settings.LostExpiryTime does not apply to it.
+				camera.RetentionChange.LostExpiryTime = record.Settings.ResolveCamera(camera).GetLatestExpiryTime()
+			}
 			m.mergeLostCamera(caller, camera, record.Revision)
 		} else if stored := m.store.cameras[camera.ID]; stored != nil {
 			if camera.AdmittedAt < stored.AdmittedAt && getRevisionTime(record.Revision) < stored.AdmittedAt {

@@ -234,6 +234,7 @@ func (m *stateMerger) recoverCameraAt(recovered *cluster.Camera, openAt clock.Ti
 		merged = *recovered
 	}
 	isChanged = mergeDeclarations(&merged, stored, recovered, m.clock.Now()) || isChanged
+	isChanged = mergeCameraRetention(&merged, stored, recovered) || isChanged
 	merged.AdmittedAt = min(stored.AdmittedAt, recovered.AdmittedAt)
 	isChanged = mergeHoldsAndLosses(&merged, stored, recovered) || isChanged
 	merged.Epochs = slices.Clone(stored.Epochs)

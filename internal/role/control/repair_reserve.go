@@ -18,27 +18,33 @@ const imbalanceShare = 0.03
 // space that it takes during a dip.
 const rateSampleCount = int(time.Minute / maintenanceInterval)
 
-// measureDemand returns the admitted demand with the highest recent sample of the received rate, if that is lower. Each
-// call adds a sample, in which a capture node that is down counts with its last report.
-func (e *spaceEstimator) measureDemand() placement.Demand {
-	demand, receivedBytesPerSecond := e.store.load.Total, 0.0
+// measureRates returns the admitted rates, scaled down to the highest recent sample of the received rate. Each call adds
+// a sample, in which a capture node that is down counts with its last report.
+func (e *spaceEstimator) measureRates() placement.StoredRates {
+	demand, segmentDuration, receivedBytesPerSecond := e.store.load.Total, e.store.getLayout().GetSegmentDuration(), 0.0
+	rates := demand.GetStoredRates(segmentDuration)
 	for _, node := range e.store.getLayout().ListNodes(cluster.RoleCapture) {
 		if report := e.monitor.getHealth(node.Name).report.Capture; report != nil {
 			receivedBytesPerSecond += report.IngestBytesPerSecond
 		} else if e.store.load.GetOwnedCount(node.Name) > 0 {
-			return demand
+			return rates
 		}
 	}
-	rates := &e.receivedRates
-	*rates = append((*rates)[max(len(*rates)+1-rateSampleCount, 0):], int64(receivedBytesPerSecond))
-	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, slices.Max(*rates))
-	return demand
+	samples := &e.receivedRates
+	*samples = append((*samples)[max(len(*samples)+1-rateSampleCount, 0):], int64(receivedBytesPerSecond))
+	admittedRate := max(demand.GetStoredBytesPerSecond(segmentDuration), 1)
+	demand.MainBytesPerSecond = min(demand.MainBytesPerSecond, slices.Max(*samples))
+	for ownRetention := range rates {
+		rates[ownRetention] *= demand.GetStoredBytesPerSecond(segmentDuration) / admittedRate
+	}
+	return rates
 }
 
 // spaceNeed is what one copy of the admitted video needs.
 type spaceNeed struct {
-	retention                 time.Duration
-	bytesPerSecond, heldBytes float64
+	retention                 time.Duration // of the cluster
+	rates                     placement.StoredRates
+	retentionScale, heldBytes float64
 }
 
 // computeReservedBytes returns the part of each record node's available space that admitted recording will need. All
@@ -47,12 +53,12 @@ type spaceNeed struct {
 func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[string]int64 {
 	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
 	limit := findDiskSpaceLimit(e.store.computePermanentLimits())
-	cameraBytes := limit.GetUsage(e.store.load.Total)
+	cameraBytes, retentionScale := limit.GetUsage(e.store.load.Total), 1.0
 	if cameraBytes > limit.MachineAmount {
-		retention = time.Duration(float64(retention) * limit.MachineAmount / cameraBytes)
+		retentionScale = limit.MachineAmount / cameraBytes
 	}
 	need := spaceNeed{
-		retention: retention, bytesPerSecond: e.measureDemand().GetStoredBytesPerSecond(e.store.getLayout().GetSegmentDuration()),
+		retention: retention, rates: e.measureRates(), retentionScale: retentionScale,
 		// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
 		heldBytes: min(e.store.holdIndex.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / placement.CopyCount,
 	}
@@ -132,8 +138,8 @@ func (e *spaceEstimator) computeReservedShare(nodes []cluster.Node, reports map[
 			growthBytes -= float64(node.Capacity.DiskBytes)
 		}
 	}
-	projection := e.projectSpace(usage, need.retention)
-	growthBytes += projection.computePeakBytesAtRate(copyCount * need.bytesPerSecond)
+	projection := e.projectSpace(usage, need.retention, need.retentionScale)
+	growthBytes += projection.computePeakBytesAtRates(need.rates, copyCount)
 	growthBytes += max(heldBytes, 0) // Held video above its estimate does not reduce what recording needs.
 	return min(max(growthBytes/availableBytes, 0), 1)
 }

@@ -110,7 +110,9 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 					if isRestarted { // Otherwise the node is cut off from control, and never sees the higher rate.
 						n.updateView()
 					}
+					n.store.SetPolicyStale(!isRestarted && name != "election")
 					n.fillDisk(epoch)
+					n.store.SetPolicyStale(false)
 					partnerRecord := h.buildRecord("record-1")
 
 					replaceLeader(h, backup)

@@ -24,11 +24,11 @@ func (r *retentionPolicy) needsConfirmation(retention time.Duration) bool {
 	current := r.store.header.Settings.Retention
 	if r.store.header.Retention.IsFrozen {
 		return true
-	} else if retention == current || current != 0 && retention > current {
+	} else if !cluster.MayExpireSooner(current, retention) {
 		return false
 	}
 	for _, camera := range r.store.cameras {
-		if len(camera.Epochs) > 0 {
+		if len(camera.Epochs) > 0 && camera.Spec.Retention == 0 {
 			return true
 		}
 	}
@@ -41,6 +41,11 @@ func (r *retentionPolicy) describeRetention(retention time.Duration) string {
 	description := fmt.Sprintf("a retention of %s, instead of %s, expires about %s of stored video now",
 		formatRetention(retention), formatRetention(r.store.header.Settings.Retention),
 		humanize.Bytes(uint64(r.space.estimateExpiringBytes(expiryTime))))
+	if retention == 0 {
+		description = fmt.Sprintf("a retention of %s, instead of %s, deletes nothing now, and then the oldest video whenever "+
+			"its space is needed. About %s already exceed the space that the cluster keeps in two copies", formatRetention(0),
+			formatRetention(r.store.header.Settings.Retention), humanize.Bytes(uint64(r.space.estimateExpiringBytes(expiryTime))))
+	}
 	if expiryTime > r.space.getDeletionTime() {
 		description += ", which is all unheld video before " + expiryTime.Std().Format(time.RFC3339)
 	}
@@ -48,9 +53,11 @@ func (r *retentionPolicy) describeRetention(retention time.Duration) string {
 		description += fmt.Sprintf(". The disks lack about %s for it, so the oldest video will be evicted earlier",
 			humanize.Bytes(uint64(shortageBytes)))
 	}
-	current := cluster.ComputeEventRetention(cluster.EventAlert, r.store.header.Settings.Retention)
+	proposed := r.store.header.Settings
+	current := proposed.GetEventRetention(cluster.EventAlert)
+	proposed.Retention = retention
 	// A frozen state does not know for how long the lost one kept alerts.
-	if next := cluster.ComputeEventRetention(cluster.EventAlert, retention); next < current || r.store.header.Retention.IsFrozen {
+	if next := proposed.GetEventRetention(cluster.EventAlert); next < current || r.store.header.Retention.IsFrozen {
 		description += fmt.Sprintf(". It also deletes the unheld alerts that are older than %s", cluster.Retention(next))
 	}
 	return description
@@ -147,6 +154,7 @@ func (r *retentionPolicy) addRetentionStatus(status *statusBuilder) {
 	state, settings, now := r.store.header.Retention, r.store.header.Settings, r.clock.Now()
 	result := &status.Retention
 	result.Requested, result.IsFrozen = state.Requested, state.IsFrozen
+	result.ShortageBytes = int64(max(r.space.estimateShortage(settings.Retention), 0))
 	result.PendingClockStep = r.monitor.getPendingClockStep()
 	oldestVideo := now
 	for index := range status.Nodes {

@@ -15,27 +15,27 @@ import (
 const maxRevivedIntervals = 256
 
 // getRevivedBounds returns the interval that revived, unexpired video can lie in, or zero.
-func (a *inventoryAudit) getRevivedBounds() clock.Interval {
-	if a.retentionRevision == 0 || a.expiryTime >= a.budgetExpiryTime {
+func (x auditedExpiry) getRevivedBounds() clock.Interval {
+	if x.retentionRevision == 0 || x.expiryTime >= x.budgetExpiryTime {
 		return clock.Interval{}
 	}
-	return clock.Interval{Start: a.expiryTime, End: a.budgetExpiryTime}
+	return clock.Interval{Start: x.expiryTime, End: x.budgetExpiryTime}
 }
 
 // listRevivedIntervals returns the noted intervals that have not expired completely.
-func (a *inventoryAudit) listRevivedIntervals(camera *cluster.Camera) []clock.Interval {
-	if camera.Revived.RetentionRevision != a.retentionRevision {
+func (x auditedExpiry) listRevivedIntervals(camera *cluster.Camera) []clock.Interval {
+	if camera.Revived.RetentionRevision != x.retentionRevision {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(camera.Revived.Intervals), func(interval clock.Interval) bool {
-		return interval.End <= a.expiryTime
+		return interval.End <= x.expiryTime
 	})
 }
 
 // extendRevivedVideo returns Camera.Revived with the video that the members store now.
-func (a *inventoryAudit) extendRevivedVideo(camera *cluster.Camera,
+func (x auditedExpiry) extendRevivedVideo(camera *cluster.Camera,
 	inventories map[uint32]*epochInventory) cluster.RevivedVideo {
-	intervals := a.listRevivedIntervals(camera)
+	intervals := x.listRevivedIntervals(camera)
 	for _, inventory := range inventories {
 		intervals = append(intervals, inventory.revived...)
 	}
@@ -44,7 +44,7 @@ func (a *inventoryAudit) extendRevivedVideo(camera *cluster.Camera,
 	}
 	slices.SortStableFunc(intervals, func(a, b clock.Interval) int { return cmp.Compare(b.End-b.Start, a.End-a.Start) })
 	return cluster.RevivedVideo{
-		RetentionRevision: a.retentionRevision,
+		RetentionRevision: x.retentionRevision,
 		Intervals:         clock.MergeIntervals(intervals[:min(len(intervals), maxRevivedIntervals)]),
 	}
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -42,7 +41,7 @@ func (e *spaceEstimator) listRecordReports() map[string]*cluster.RecordReport {
 	return reports
 }
 
-// listStayingUsage returns the unexpired video of the record nodes that are up, oldest first. It omits decommissioning
+// listStayingUsage returns the unexpired video of the record nodes that are up. It omits decommissioning
 // nodes, whose video counts where it is copied to.
 func (e *spaceEstimator) listStayingUsage() []cluster.UsageBucket {
 	return e.listUsage(e.listStayingReports(), e.store.header.Settings.ExpiryTime)
@@ -54,14 +53,18 @@ func (e *spaceEstimator) listStayingReports() map[string]*cluster.RecordReport {
 	return reports
 }
 
-// listUsage returns the video of reports after start, oldest first.
+// listUsage returns the video of reports that is unexpired, or has the cluster's retention and ends after start.
 func (e *spaceEstimator) listUsage(reports map[string]*cluster.RecordReport,
 	start clock.Time) (buckets []cluster.UsageBucket) {
+	settings := &e.store.header.Settings
 	for _, report := range reports {
-		buckets = append(buckets, report.Usage...)
+		for _, bucket := range report.Usage {
+			if own := bucket.OwnRetention; own == 0 && bucket.End > start || own != 0 && bucket.End > settings.GetOwnExpiryTime(own) {
+				buckets = append(buckets, bucket)
+			}
+		}
 	}
-	slices.SortFunc(buckets, func(a, b cluster.UsageBucket) int { return cmp.Compare(a.End, b.End) })
-	return slices.DeleteFunc(buckets, func(bucket cluster.UsageBucket) bool { return bucket.End <= start })
+	return buckets
 }
 
 // getDeletionTime returns the time up to which record nodes delete unheld video without needing its space.
@@ -72,10 +75,11 @@ func (e *spaceEstimator) getDeletionTime() clock.Time {
 	return e.store.header.Settings.ExpiryTime
 }
 
-// estimateExpiringBytes returns the stored video, counting both copies, that expiryTime would newly delete.
+// estimateExpiringBytes returns the stored video, counting both copies, that the cluster's expiryTime would newly
+// delete.
 func (e *spaceEstimator) estimateExpiringBytes(expiryTime clock.Time) (total int64) {
 	for _, bucket := range e.listUsage(e.listRecordReports(), e.getDeletionTime()) {
-		if bucket.End <= expiryTime {
+		if bucket.OwnRetention == 0 && bucket.End <= expiryTime {
 			total += bucket.Bytes
 		}
 	}

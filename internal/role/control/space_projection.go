@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -11,12 +12,14 @@ import (
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
-// spaceProjection says how the stored video will expire. Admission reserves declared bitrates, but the disks also hold
-// third copies and what cameras have sent above those rates.
+// spaceProjection says how the stored video that has a retention will expire. Admission reserves declared bitrates, but
+// the disks also hold third copies and what cameras have sent above those rates.
 type spaceProjection struct {
-	storedDuration, segmentDuration time.Duration
-	// remainingBytes is what is stored now, and after each equal step of storedDuration.
-	remainingBytes [expiryStepCount + 1]float64
+	getStoredDuration func(ownRetention time.Duration) time.Duration
+	segmentDuration   time.Duration
+	// remainingBytes has, by cluster.CameraSpec.Retention, what is stored now and after each equal step of its stored
+	// duration.
+	remainingBytes map[time.Duration]*[expiryStepCount + 1]float64
 }
 
 // diskSpaceState is the leader's latest estimate of the future use of disk space. It is zero without a retention.
@@ -26,36 +29,60 @@ type diskSpaceState struct {
 	reservedBytes, availableBytes map[string]int64
 }
 
-func (e *spaceEstimator) projectSpace(usage []cluster.UsageBucket, retention time.Duration) spaceProjection {
-	storedDuration := placement.ComputeStoredDuration(retention)
-	projection := spaceProjection{storedDuration: storedDuration, segmentDuration: e.store.getLayout().GetSegmentDuration()}
-	expiryTime := e.clock.Now().Add(-storedDuration)
+// projectSpace multiplies every retention by retentionScale.
+func (e *spaceEstimator) projectSpace(usage []cluster.UsageBucket, clusterRetention time.Duration,
+	retentionScale float64) spaceProjection {
+	projection := spaceProjection{
+		getStoredDuration: func(ownRetention time.Duration) time.Duration {
+			return placement.ComputeStoredDuration(time.Duration(retentionScale * float64(cmp.Or(ownRetention, clusterRetention))))
+		},
+		segmentDuration: e.store.getLayout().GetSegmentDuration(), remainingBytes: map[time.Duration]*[expiryStepCount + 1]float64{},
+	}
+	now := e.clock.Now()
 	for _, bucket := range usage {
-		if lifetime := bucket.End.Sub(expiryTime); lifetime > 0 {
+		storedDuration := projection.getStoredDuration(bucket.OwnRetention)
+		if lifetime := bucket.End.Add(storedDuration).Sub(now); lifetime > 0 && storedDuration > 0 {
+			if projection.remainingBytes[bucket.OwnRetention] == nil {
+				projection.remainingBytes[bucket.OwnRetention] = new([expiryStepCount + 1]float64)
+			}
 			lastStep := int(min(lifetime.Seconds()/storedDuration.Seconds()*expiryStepCount, expiryStepCount-1))
-			projection.remainingBytes[lastStep] += float64(bucket.Bytes)
+			projection.remainingBytes[bucket.OwnRetention][lastStep] += float64(bucket.Bytes)
 		}
 	}
-	for step := expiryStepCount; step > 0; step-- {
-		projection.remainingBytes[step-1] += projection.remainingBytes[step]
+	for _, remainingBytes := range projection.remainingBytes {
+		for step := expiryStepCount; step > 0; step-- {
+			remainingBytes[step-1] += remainingBytes[step]
+		}
 	}
 	return projection
 }
 
 // computePeakBytes returns the most unexpired video at any time, if the cameras of demand send their declared rates.
 func (p *spaceProjection) computePeakBytes(demand placement.Demand) float64 {
-	if p.storedDuration == 0 {
+	if p.remainingBytes == nil {
 		return 0
 	}
-	return p.computePeakBytesAtRate(placement.CopyCount * demand.GetStoredBytesPerSecond(p.segmentDuration))
+	return p.computePeakBytesAtRates(demand.GetStoredRates(p.segmentDuration), placement.CopyCount)
 }
 
-func (p *spaceProjection) computePeakBytesAtRate(bytesPerSecond float64) (peakBytes float64) {
-	stepBytes := bytesPerSecond * p.storedDuration.Seconds() / expiryStepCount
-	for step, remainingBytes := range p.remainingBytes {
-		peakBytes = max(peakBytes, remainingBytes+float64(step)*stepBytes)
+// computePeakBytesAtRates adds the peaks of the retentions, which is an upper bound if they come at different times.
+func (p *spaceProjection) computePeakBytesAtRates(rates placement.StoredRates, copyCount float64) (totalBytes float64) {
+	getSteadyBytes := func(ownRetention time.Duration) float64 {
+		return copyCount * rates[ownRetention] * p.getStoredDuration(ownRetention).Seconds()
 	}
-	return peakBytes
+	for ownRetention := range rates {
+		if p.remainingBytes[ownRetention] == nil {
+			totalBytes += getSteadyBytes(ownRetention)
+		}
+	}
+	for ownRetention, steps := range p.remainingBytes {
+		peakBytes, stepBytes := 0.0, getSteadyBytes(ownRetention)/expiryStepCount
+		for step, remainingBytes := range steps {
+			peakBytes = max(peakBytes, remainingBytes+float64(step)*stepBytes)
+		}
+		totalBytes += peakBytes
+	}
+	return totalBytes
 }
 
 // computePeakShare returns computePeakBytes as a share of all current disks.
@@ -73,19 +100,27 @@ func (e *spaceEstimator) sumDiskBytes() (capacityBytes int64) {
 	return capacityBytes
 }
 
+// hasRetention reports whether any camera has a retention while the cluster's is clusterRetention.
+func (e *spaceEstimator) hasRetention(clusterRetention time.Duration) bool {
+	return clusterRetention != 0 || len(e.store.load.ListOwnRetentions()) > 0
+}
+
 // updateDiskSpace decides how much space is spare for video above the rate contracts, and for repair.
 func (e *spaceEstimator) updateDiskSpace() {
 	state, retention := &e.diskSpace, e.store.header.Settings.Retention
-	if *state = (diskSpaceState{}); retention == 0 {
+	if *state = (diskSpaceState{}); !e.hasRetention(retention) {
 		e.monitor.isDiskSpaceShort.Store(false)
 		e.monitor.willDisksFill.Store(false)
 		return
 	}
 	usage, limit := e.listStayingUsage(), findDiskSpaceLimit(e.getLimits())
-	state.projection = e.projectSpace(usage, retention)
+	state.projection = e.projectSpace(usage, retention, 1)
 	peakBytes := state.projection.computePeakBytes(e.store.load.Total) + e.store.holdIndex.heldBytes
 	e.monitor.isDiskSpaceShort.Store(!limit.Unlimited && peakBytes > limit.Amount)
 	e.monitor.willDisksFill.Store(!limit.Unlimited && peakBytes > limit.TotalAmount)
+	if retention == 0 { // The byte budget makes room for recording.
+		return
+	}
 	state.reservedBytes, state.availableBytes = e.computeReservedBytes(retention), map[string]int64{}
 	for name, report := range e.listRecordReports() {
 		state.availableBytes[name] = report.AvailableBytes
@@ -95,7 +130,7 @@ func (e *spaceEstimator) updateDiskSpace() {
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.
 func (e *spaceEstimator) estimateShortage(retention time.Duration) float64 {
 	capacityBytes := e.sumDiskBytes()
-	if retention == 0 || capacityBytes == 0 {
+	if !e.hasRetention(retention) || capacityBytes == 0 {
 		return 0
 	}
 	return e.estimatePeakBytes(retention) - float64(capacityBytes)
@@ -104,10 +139,10 @@ func (e *spaceEstimator) estimateShortage(retention time.Duration) float64 {
 // estimatePeakBytes returns the most held and unexpired video under retention, including that of the nodes which are
 // being decommissioned. It is zero without a retention.
 func (e *spaceEstimator) estimatePeakBytes(retention time.Duration) float64 {
-	if retention == 0 {
+	if !e.hasRetention(retention) {
 		return 0
 	}
-	projection := e.projectSpace(e.listUsage(e.listRecordReports(), e.getDeletionTime()), retention)
+	projection := e.projectSpace(e.listUsage(e.listRecordReports(), e.getDeletionTime()), retention, 1)
 	return projection.computePeakBytes(e.store.load.Total) + e.store.holdIndex.heldBytes
 }
 

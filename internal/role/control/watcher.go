@@ -73,9 +73,6 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 		update.Settings.EpochsLostSince = current.getEpochsLostSince()
 		update.Settings.AreRecordsMerging = current.areRecordsMerging()
 	}
-	if w.role == cluster.RoleRecord {
-		update.Settings.ChangesLostUntil = current.header.getChangesLostUntil()
-	}
 	referencedCount := len(w.referencedNodes)
 	if update.Snapshot {
 		w.addAllObjects(update, current, index)

@@ -43,7 +43,8 @@ func (x *recordingIndex) readCoverage(ctx context.Context, camera *cluster.Camer
 	runLimit int) (result coverage, err error) {
 	owner, _ := x.control.GetNode(camera.Owner)
 	facts := gapindex.Facts{
-		Camera: *camera, OwnerDownSince: owner.DownSince, ExpiryTime: x.control.GetSettings().ExpiryTime, Now: x.env.Clock.Now(),
+		Camera: *camera, OwnerDownSince: owner.DownSince, Now: x.env.Clock.Now(),
+		ExpiryTime: x.control.GetSettings().ResolveCamera(camera).ExpiryTime,
 	}
 	interval.Start = max(interval.Start, camera.AdmittedAt)
 	if interval.Start >= min(interval.End, facts.Now) {
@@ -142,7 +143,7 @@ func (x *recordingIndex) readLogAround(ctx context.Context, facts gapindex.Facts
 		}
 		x.excludeFailedVideo(&facts.Camera, &log)
 		log.Unreadable = gapindex.ApplyLosses(log.Unreadable, facts.Camera.Losses,
-			x.control.GetSettings().GetLatestExpiryTime())
+			x.control.GetSettings().ResolveCamera(&facts.Camera).GetLatestExpiryTime())
 		startIsCut, endIsCut := log.FindCutEdges(facts.Camera, clock.Interval{
 			Start: interval.Start, End: min(interval.End, log.Window.End),
 		})

@@ -157,7 +157,7 @@ func (s *holdService) putUnlessHeld(call *request, hold cluster.Hold) (cluster.H
 // isCertainlyEmpty is false when in doubt, because refusing a hold can lose evidence. A capture node may
 // still import video into any gap, so only the time before the admission and expired time count.
 func (s *holdService) isCertainlyEmpty(call *request, interval clock.Interval) bool {
-	if interval.End > max(s.control.GetSettings().GetLatestExpiryTime(), call.camera.AdmittedAt) {
+	if interval.End > max(s.control.GetSettings().ResolveCamera(&call.camera).GetLatestExpiryTime(), call.camera.AdmittedAt) {
 		return false
 	}
 	coverage, err := s.reader.ListRuns(call, call.camera.ID, interval)

@@ -41,7 +41,7 @@ func (s *clusterService) fetchRetention(ctx context.Context) (api.Retention, err
 	status, err := s.control.GetStatus(ctx)
 	result := api.Retention{
 		RetentionSeconds: status.Settings.Retention.Seconds(), Frozen: status.Retention.IsFrozen,
-		ExpiryTime: api.ConvertOptionalTime(status.Settings.ExpiryTime),
+		ShortageBytes: status.Retention.ShortageBytes, ExpiryTime: api.ConvertOptionalTime(status.Settings.ExpiryTime),
 		Clock: api.Clock{
 			Time: status.Time.Std(), PendingStepSeconds: status.Retention.PendingClockStep.Seconds(),
 			UnconfirmedSeconds: status.Retention.UnconfirmedTime.Seconds(), ExpiringBytes: status.Retention.ClockStepBytes,

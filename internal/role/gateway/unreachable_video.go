@@ -46,7 +46,7 @@ func (s *timelineService) listUnreachableVideo(call *request,
 		items[index] = api.UnreachableVideo{Camera: camera.ID, Nodes: listBlockingNodes(camera, isDown)}
 		group.Go(func() error {
 			coverage, err := s.reader.ListRuns(ctx, camera.ID, clock.Interval{Start: camera.AdmittedAt, End: s.env.Clock.Now()})
-			expired := clock.SubtractIntervals(clock.Interval{End: s.control.GetSettings().ExpiryTime},
+			expired := clock.SubtractIntervals(clock.Interval{End: s.control.GetSettings().ResolveCamera(camera).ExpiryTime},
 				camera.ListHeldIntervals(0))
 			for _, missing := range coverage.Missing {
 				for _, part := range clock.SubtractIntervals(missing.Interval, expired) {

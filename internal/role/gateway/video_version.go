@@ -57,7 +57,7 @@ func (s *playbackService) matchVersion(call *request, file *video.File, interval
 // video was added to it or removed from it.
 func (s *playbackService) mayHaveChanged(call *request, file *video.File, interval clock.Interval,
 	coverage videolog.Coverage) bool {
-	expiryTime := s.control.GetSettings().GetLatestExpiryTime()
+	expiryTime := s.control.GetSettings().ResolveCamera(&call.camera).GetLatestExpiryTime()
 	mayLackKeyframe := file.GetStart() > interval.Start && interval.Start.Add(-maxLiveAge) < expiryTime
 	if mayLackKeyframe || len(coverage.Missing) > 0 || slices.ContainsFunc(coverage.Runs, func(run segment.Run) bool {
 		epoch, found := call.camera.GetEpoch(run.Epoch)

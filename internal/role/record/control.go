@@ -45,6 +45,7 @@ func (r *role) followControl(ctx context.Context, control *controlclient.Client,
 			published.DiskBytesPerSecond, published.UnprovenDevice, r.unprovenDevice = r.bytesPerSecond, "", ""
 			control.SetCapacity(published)
 		case <-ticker.C:
+			r.store.SetPolicyStale(!control.IsConnected())
 			r.store.SetSpaceShort(control.IsDiskSpaceShort())
 			current := r.getCapacity(published.IsFull)
 			change := math.Abs(float64(current.DiskBytes - published.DiskBytes))

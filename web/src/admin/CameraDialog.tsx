@@ -4,7 +4,7 @@ import { DETECTORS, PRIORITIES, type Camera, type CameraSpec } from '../api/type
 import { trackFirstConnection } from '../camera/camera-health';
 import { Probe } from '../camera/Probe';
 import { siteNames, storeCamera } from '../state/directory';
-import { Dialog } from '../ui/Dialog';
+import { Dialog, sendWithOverride } from '../ui/Dialog';
 import { SelectField, TextField } from '../ui/fields';
 
 const DEFAULT_SPEC: CameraSpec = {
@@ -34,7 +34,7 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
   const spec = { ...fields, detection, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
   const hasSchedule = fields.zone_settings?.some(({ schedule }) => schedule?.length);
   const connection = Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]]));
-  const bindText = (name: 'name' | 'site' | 'detector' | (typeof CONNECTION_FIELDS)[number]) => ({
+  const bindText = (name: 'name' | 'site' | 'detector' | 'retention' | (typeof CONNECTION_FIELDS)[number]) => ({
     value: fields[name] ?? '',
     onChange: (value: string) => setFields((previous) => ({ ...previous, [name]: value })),
   });
@@ -42,7 +42,11 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
   async function saveCamera() {
     if (Number(maxArea) < 0 || Number(maxArea) > PERCENT)
       throw new Error(`Largest object: ${maxArea}% is invalid: enter 0 to ${PERCENT}.`);
-    const saved = await putCamera(id, spec, camera?.etag);
+    if ((spec.retention ?? '') === (camera?.retention ?? '')) return sendCamera(false);
+    return sendWithOverride(`Change the retention of ${id}?`, 'Confirm the deletion', sendCamera);
+  }
+  async function sendCamera(confirm: boolean) {
+    const saved = await putCamera(id, confirm ? { ...spec, confirm } : spec, camera?.etag);
     storeCamera(saved);
     if (camera?.state === 'removed' || CONNECTION_FIELDS.some((name) => spec[name] !== camera?.[name]))
       void trackFirstConnection(saved);
@@ -92,6 +96,12 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         <SelectField label="Detector" options={DETECTORS} {...bindText('detector')} />
         <TextField label="Bitrate (Mbit/s)" type="number" required value={bitrate} onChange={setBitrate} />
       </div>
+      <TextField
+        label="Keep video for"
+        placeholder="The cluster's retention"
+        hint="Such as 90d or 36h. Before anything is deleted, you are asked."
+        {...bindText('retention')}
+      />
       <TextField
         label="Largest object (% of the picture)"
         type="number"

@@ -34,6 +34,7 @@ export function CameraDetails({ camera }: { camera: Camera }) {
           Priority: formatIdentifier(camera.priority),
           'Recording lag': formatLatency(camera.recording_lag_ms),
           Bitrate: `${camera.measured_mbps.toFixed(1)} of ${formatBitrate(camera.bitrate_mbps)}`,
+          Retention: camera.retention,
           Owner: camera.owner,
           Standby: camera.standby,
           'Last move':

@@ -1,7 +1,7 @@
 import { useState } from 'preact/hooks';
 import { setRetention } from '../api/commands';
 import { queryRetention } from '../api/queries';
-import { formatDuration } from '../lib/format';
+import { formatBytes, formatDuration } from '../lib/format';
 import { DAY, SECOND } from '../lib/time';
 import { useQuery } from '../state/polling';
 import { Dialog, sendWithOverride } from '../ui/Dialog';
@@ -21,9 +21,13 @@ export function RetentionDialog() {
   const [typedText, setTypedText] = useState<string>();
   const text = typedText ?? (data ? encodeRetention(data.requested_seconds ?? data.retention_seconds) : '');
   const saveRetention = () =>
-    sendWithOverride(`Set the retention to ${text}?`, 'Confirm the deletion', (confirm) =>
-      setRetention(text.trim(), confirm),
-    );
+    sendWithOverride(`Set the retention to ${text}?`, 'Confirm the deletion', async (confirm) => {
+      const saved = await setRetention(text.trim(), confirm);
+      if (saved.shortage_bytes > 0 && !confirm)
+        throw new Error(
+          `Saved, but the disks lack ${formatBytes(saved.shortage_bytes)} for it, so the oldest video will be evicted earlier.`,
+        );
+    });
   return (
     <Dialog title="Retention" submitLabel="Save" onSubmit={saveRetention}>
       <ErrorMessage error={error} />

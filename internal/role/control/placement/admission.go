@@ -68,7 +68,7 @@ var resources = []resource{
 		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
 		func(d Demand, s storageSettings) float64 {
-			return CopyCount * d.GetStoredBytesPerSecond(s.segmentDuration) * ComputeStoredDuration(s.retention).Seconds()
+			return CopyCount * d.computeStoredBytes(s)
 		},
 	},
 	{
@@ -118,8 +118,8 @@ func GetMinMachineCount(role cluster.Role) int {
 }
 
 // ComputeLimits returns the limits of admission. Each is the capacity of the active nodes without the
-// largest failure domain, or without the machines that are down if that is less. Disk space without a retention,
-// and a role that cannot survive a domain, reserve only the largest machine. A role that has only its minimum number
+// largest failure domain, or without the machines that are down if that is less. A role that cannot survive a domain
+// reserves only the largest machine. A role that has only its minimum number
 // of machines is admitted without slack.
 func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 	limits, storage := make(Limits, len(resources)), storageSettings{retention, t.GetSegmentDuration()}
@@ -147,7 +147,7 @@ func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 		}
 		supply = min(supply, sumSupplies(machines, resource.role))
 		limit.MachineAmount = resource.usableShare * supply
-		if (resource.isRate() || retention > 0) && len(domains) > 1 && t.canSurviveDomain(resource.role) {
+		if len(domains) > 1 && t.canSurviveDomain(resource.role) {
 			// With one domain left, both copies are in it.
 			remaining := domains[:len(domains)-1]
 			if len(remaining) == 1 {
@@ -161,8 +161,6 @@ func (t *Topology) ComputeLimits(retention time.Duration) Limits {
 	}
 	return limits
 }
-
-func (r resource) isRate() bool { return r.unit != "B" }
 
 // listSupplies returns, in ascending order, the supply of each group of the included nodes.
 func (t *Topology) listSupplies(resource resource, isIncluded func(cluster.Node) bool,

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -25,11 +26,16 @@ type Demand struct {
 	StandbyBytesPerSecond int64
 	// SegmentOverheadBytes is what one segment of each camera adds to its video on a disk.
 	SegmentOverheadBytes int64
+	// OwnRetentions has the video that does not follow the cluster's retention. It is read-only, and set only in totals.
+	OwnRetentions []RetentionDemand
 }
 
 // GetTotalDemand returns the demand of one camera and its standby.
 func GetTotalDemand(spec *cluster.CameraSpec) Demand {
 	demand := GetDemand(spec)
+	if spec.Retention != 0 {
+		demand.OwnRetentions = []RetentionDemand{{spec.Retention, demand.MainBytesPerSecond, demand.SegmentOverheadBytes}}
+	}
 	if spec.Priority == cluster.PriorityCritical {
 		return demand.Add(demand.GetStandbyDemand(), 1)
 	}
@@ -62,6 +68,7 @@ func (d Demand) Add(other Demand, factor int64) Demand {
 	d.SubBytesPerSecond += factor * other.SubBytesPerSecond
 	d.StandbyBytesPerSecond += factor * other.StandbyBytesPerSecond
 	d.SegmentOverheadBytes += factor * other.SegmentOverheadBytes
+	d.OwnRetentions = addRetentionDemands(d.OwnRetentions, other.OwnRetentions, factor)
 	d.LaneCount += factor * other.LaneCount
 	d.DecoderCount += factor * other.DecoderCount
 	return d
@@ -84,19 +91,20 @@ type ownerKey struct{ owner, name string }
 type Load struct {
 	Total Demand
 
-	owned        map[string]Demand
-	cameraCounts counter[string]
-	epochCounts  counter[string]
-	recordBytes  counter[string]            // per second, as one of the first CopyCount members of a nodeset
-	pairBytes    counter[ownerKey]          // the same by writer
-	spareBytes   counter[ownerKey]          // as a later member
-	partnerBytes counter[[CopyCount]string] // by the first two members, in both orders
+	owned              map[string]Demand
+	cameraCounts       counter[string]
+	epochCounts        counter[string]
+	ownRetentionCounts counter[time.Duration]
+	recordBytes        counter[string]            // per second, as one of the first CopyCount members of a nodeset
+	pairBytes          counter[ownerKey]          // the same by writer
+	spareBytes         counter[ownerKey]          // as a later member
+	partnerBytes       counter[[CopyCount]string] // by the first two members, in both orders
 }
 
 // NewLoad returns the load of no cameras.
 func NewLoad() *Load {
 	return &Load{
-		owned:        map[string]Demand{},
+		owned: map[string]Demand{}, ownRetentionCounts: counter[time.Duration]{},
 		cameraCounts: counter[string]{}, epochCounts: counter[string]{}, recordBytes: counter[string]{},
 		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{}, partnerBytes: counter[[CopyCount]string]{},
 	}
@@ -129,6 +137,9 @@ func (l *Load) GetEpochCount(name string) int { return int(l.epochCounts[name]) 
 func (l *Load) addCamera(camera *cluster.Camera, keptCount int, sign int64) {
 	if camera == nil {
 		return
+	}
+	if camera.Spec.Retention != 0 {
+		l.ownRetentionCounts.add(camera.Spec.Retention, sign)
 	}
 	dependencies := map[string]bool{camera.Owner: true}
 	for index := range camera.Epochs {

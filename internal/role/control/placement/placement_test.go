@@ -212,9 +212,9 @@ func (n nodeMap) assignDomains(count int) nodeMap {
 	return n
 }
 
-func TestAdmissionReservesRatesWithoutTheLargestDomain(t *testing.T) {
+func TestAdmissionReservesRatesAndSpaceWithoutTheLargestDomain(t *testing.T) {
 	capacity := cluster.Capacity{NetworkBytesPerSecond: 300, DiskBytes: 100}
-	for domainCount, expected := range map[int][2]float64{0: {1000, 475}, 1: {1000, 475}, 2: {600, 475}, 3: {800, 475}} {
+	for domainCount, expected := range map[int][2]float64{0: {1000, 475}, 1: {1000, 475}, 2: {600, 285}, 3: {800, 380}} {
 		nodes := nodeMap{}.addNodes(cluster.RoleRecord, 6, capacity).assignDomains(domainCount)
 		for _, limit := range NewTopology(nodes).ComputeLimits(0) {
 			if index := slices.Index([]string{"record_network", "disk_space"}, limit.Name); index >= 0 {

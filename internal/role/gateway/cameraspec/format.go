@@ -19,6 +19,9 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 		Priority: string(spec.Priority), Detector: string(spec.Detector), Zones: make([]api.Zone, len(spec.Zones)),
 		ZoneSettings: formatZoneSettings(spec.ZoneSettings), IntraRefresh: spec.IntraRefresh,
 	}
+	if spec.Retention != 0 {
+		public.Retention = cluster.Retention(spec.Retention).String()
+	}
 	for index, zone := range spec.Zones {
 		public.Zones[index] = api.Zone(zone)
 	}

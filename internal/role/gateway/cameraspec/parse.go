@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -59,6 +60,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 			cluster.DetectorSynthetic),
 		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint), IntraRefresh: input.IntraRefresh,
 	}
+	p.spec.Retention = p.parseRetention(input.Retention)
 	if p.hasPassword {
 		p.spec.Password = *input.Password
 	}
@@ -91,6 +93,16 @@ func parseChoice[T ~string](p *parser, location, text string, choices ...T) T {
 		p.addError(location, text, fmt.Sprintf("use one of %q", choices))
 	}
 	return choice
+}
+
+// parseRetention refuses 0, which for the cluster means "whatever the disks hold" and could be taken for "keep nothing".
+func (p *parser) parseRetention(text string) time.Duration {
+	var retention cluster.Retention
+	if trimmed := strings.TrimSpace(text); trimmed != "" && (retention.UnmarshalText([]byte(trimmed)) != nil || retention == 0) {
+		p.addError("body.retention", text, fmt.Sprintf("use 1s to %s with a unit, such as 90d or 36h, or leave it empty "+
+			"for the cluster's retention", cluster.MaxRetention))
+	}
+	return time.Duration(retention)
 }
 
 func (p *parser) parseFingerprint(text string) string {

@@ -124,10 +124,12 @@ type epochMemory struct {
 // other members only about epochs of which it holds segments.
 func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Camera) ([]*EpochInventory, error) {
 	var epochs []*EpochInventory
+	settings := r.Control.GetSettings()
 	for _, camera := range cameras {
 		for _, epoch := range camera.Epochs {
 			if slices.Contains(epoch.Nodeset, r.Name) {
-				epochs = append(epochs, r.newEpochInventory(camera.ID, epoch))
+				e := r.newEpochInventory(camera.ID, epoch)
+				e.expiryTime, epochs = settings.ResolveCamera(&camera).ExpiryTime, append(epochs, e)
 			}
 		}
 	}
@@ -200,10 +202,10 @@ func (e *EpochInventory) summarizeAnswers() (memory epochMemory) {
 }
 
 func (r *Repairer) buildQueries(epochs []*EpochInventory) []inventoryQuery {
-	queries, expiryTime := make([]inventoryQuery, len(epochs)), r.Control.GetSettings().ExpiryTime
+	queries := make([]inventoryQuery, len(epochs))
 	for index, e := range epochs {
 		queries[index].epochID = e.getID()
-		if !e.Epoch.HasEndedBy(expiryTime) {
+		if !e.Epoch.HasEndedBy(e.expiryTime) {
 			queries[index].Expired = r.Store.GetExpiredRun(e.Camera, e.Epoch.Number)
 		}
 	}

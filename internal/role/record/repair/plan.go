@@ -68,6 +68,7 @@ type EpochInventory struct {
 	Members []Member // in the order of the nodeset
 	// LastSequence is the highest sequence known to be acknowledged, or that includeRemoteSpool found.
 	LastSequence uint64
+	expiryTime   clock.Time // of the camera
 	// Only RetainedSpans are copied.
 	RetainedSpans
 }

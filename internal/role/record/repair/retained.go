@@ -34,7 +34,7 @@ func (r *Repairer) serveKeyframeQuery(ctx context.Context, query keyframeQuery) 
 // failed disk may hang on reading its index. Held video without another copy stays, since control lists it as a loss.
 func (r *Repairer) dropExpiredUnreliableRuns(camera *cluster.Camera, inventory *EpochInventory) {
 	var expiredSequence uint64
-	if inventory.Epoch.HasEndedBy(r.Control.GetSettings().ExpiryTime) {
+	if inventory.Epoch.HasEndedBy(inventory.expiryTime) {
 		expiredSequence = inventory.LastSequence
 	}
 	for _, member := range inventory.Members {
@@ -65,7 +65,7 @@ func (r *Repairer) findRetainedSpans(ctx context.Context, holds []cluster.Hold, 
 	}
 	slices.SortFunc(inventory.HeldSpans, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
 	unexpired, err := r.findSpan(ctx, inventory,
-		clock.Interval{Start: r.Control.GetSettings().ExpiryTime, End: clock.MaxTime})
+		clock.Interval{Start: inventory.expiryTime, End: clock.MaxTime})
 	inventory.FirstUnexpired = unexpired.First
 	return err
 }

@@ -194,7 +194,7 @@ func (r *Repairer) checkPlacement(ctx context.Context, header segment.Header) er
 	if isHeld {
 		return nil
 	}
-	if header.End <= r.Control.GetSettings().ExpiryTime {
+	if header.End <= r.Control.GetSettings().ResolveCamera(&camera).ExpiryTime {
 		return fmt.Errorf("segment %s has expired", segment.FormatID(header.Epoch, header.Sequence))
 	}
 	if r.hasDecommissioningMember(header) {

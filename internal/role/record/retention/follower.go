@@ -122,11 +122,16 @@ func findDifference(record, view controlclient.Record) controlclient.Record {
 
 func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
+	expiries := map[string]volume.CameraExpiry{}
 	for _, camera := range record.Cameras {
+		expiryTime := record.Settings.ResolveCamera(camera).ExpiryTime
+		if camera.Spec.Retention != 0 || expiryTime != record.Settings.ExpiryTime {
+			expiries[camera.ID] = volume.CameraExpiry{OwnRetention: camera.Spec.Retention, Time: expiryTime}
+		}
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
 		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
 		for _, epoch := range camera.Epochs {
-			if !epoch.HasEndedBy(record.Settings.ExpiryTime) {
+			if !epoch.HasEndedBy(expiryTime) {
 				unexpiredEpochs[camera.ID] = append(unexpiredEpochs[camera.ID], epoch.Number)
 			}
 		}
@@ -134,7 +139,7 @@ func buildPolicy(record controlclient.Record, data []byte) volume.Policy {
 	return volume.Policy{
 		ExpiryTime: record.Settings.ExpiryTime, Retention: record.Settings.Retention, Holds: listHolds(record.Cameras),
 		Weights: weights, BytesPerSecond: rates, UnexpiredEpochs: unexpiredEpochs,
-		Record: volume.Record{Revision: record.Revision, Data: data},
+		CameraExpiries: expiries, Record: volume.Record{Revision: record.Revision, Data: data},
 	}
 }
 

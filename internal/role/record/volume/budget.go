@@ -70,10 +70,11 @@ func (s *Store) chargeBudget(header segment.Header, size int) budgetTier {
 		s.budgets[header.Camera] = account
 	}
 	cost := float64(size) / (bytesPerSecond*rateTolerance + framingBytesPerSecond) * float64(time.Second)
-	return account.chargeSegment(header, time.Duration(cost), retention, s.options.Now())
+	return account.chargeSegment(header, time.Duration(cost), retention, s.options.Now(), s.isPolicyStale.Load())
 }
 
-func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention time.Duration, now clock.Time) budgetTier {
+func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention time.Duration, now clock.Time,
+	isRateUnknown bool) budgetTier {
 	windowStart, period := now.Add(-retention), retention/budgetPeriodCount
 	maps.DeleteFunc(a.periods, func(start clock.Time, usage budgetUsage) bool {
 		if start < windowStart {
@@ -97,8 +98,11 @@ func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention tim
 	} else if a.total.credit+usage.credit-cost-margin < -allowance {
 		tier = tierBurst
 	}
-	if tier > a.tier || header.FirstKeyframe != 0 {
+	if tier > a.tier && !isRateUnknown || tier < a.tier && header.FirstKeyframe != 0 {
 		a.tier = tier
+	}
+	if isRateUnknown { // It may have been raised.
+		cost = min(cost, usage.credit)
 	}
 	if a.tier < tierExcess {
 		usage.charged = cost
@@ -110,6 +114,10 @@ func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention tim
 	a.periods[start], a.total = a.periods[start].add(usage, 1), a.total.add(usage, 1)
 	return a.tier
 }
+
+// SetPolicyStale says whether the node is cut off from control, so that a camera's bitrate may have been raised since the
+// last policy. No camera enters a higher tier meanwhile.
+func (s *Store) SetPolicyStale(isStale bool) { s.isPolicyStale.Store(isStale) }
 
 // SetSpaceShort says whether control expects the cluster's disks to fill. Video above tierReserved is then evicted
 // before a write needs its space.

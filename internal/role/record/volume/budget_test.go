@@ -215,7 +215,7 @@ func TestTiersBoundTheVideoOfEveryWindow(t *testing.T) {
 			}
 			interval := getInterval(uint64(sequence), uint64(sequence))
 			tier := account.chargeSegment(segment.Header{Start: interval.Start, End: interval.End, FirstKeyframe: interval.Start},
-				time.Duration(rate*float64(time.Second)), retention*time.Second, interval.End)
+				time.Duration(rate*float64(time.Second)), retention*time.Second, interval.End, false)
 			offered[sequence], reserved[sequence], charged[sequence] = offered[sequence-1]+rate, reserved[sequence-1], charged[sequence-1]
 			if tier == tierReserved {
 				reserved[sequence] += rate

@@ -59,6 +59,11 @@ func (s *Store) updateExpiries(policy *Policy) {
 		for _, d := range s.disks {
 			for _, v := range d.volumes {
 				v.parts = nil
+				if v.state == volumeOpen && slices.ContainsFunc(v.extents, func(e *extent) bool {
+					return policy.CameraExpiries[e.stream.camera].OwnRetention != v.ownRetention
+				}) {
+					v.needsClosing = true
+				}
 			}
 		}
 	}

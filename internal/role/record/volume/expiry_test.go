@@ -44,8 +44,10 @@ func TestEachCameraKeepsItsOwnRetentionWithoutCopying(t *testing.T) {
 
 func TestCameraExpiresWhileTheClusterHasNoRetention(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.followPolicy(Policy{})
+		f.recordRange(1, 5, expirySegmentSize, "short", "default")
 		f.followPolicy(Policy{CameraExpiries: map[string]CameraExpiry{"short": {OwnRetention: 20 * time.Second}}})
-		f.recordRange(1, 100, expirySegmentSize, "short", "default")
+		f.recordRange(6, 100, expirySegmentSize, "short", "default")
 		f.requireHistory("short", 20, 100)
 		f.requireRuns("default", makeRun(1, 100))
 		require.NotZero(t, f.GetStatus()[0].ExpiredBytes)

@@ -47,7 +47,7 @@ func (s *Store) recordEviction(deleted deletion) {
 		for _, other := range d.volumes {
 			if other.state == volumeOpen && other.segmentCount > 0 &&
 				other.getEvictionRank().Add(other.interval.Start.Sub(other.interval.End)) < v.getEvictionRank() {
-				other.precedesEviction = true
+				other.needsClosing = true
 			}
 		}
 	}

@@ -31,6 +31,7 @@ type Store struct {
 	lossSignal         signal
 	recordStoredSignal signal
 	removalCount       atomic.Int64
+	isPolicyStale      atomic.Bool
 	isSpaceShort       atomic.Bool
 
 	// mutex guards the fields below, and all in-memory state of disks, volumes and write queues.

@@ -35,7 +35,9 @@ const (
 type volume struct {
 	disk *disk
 	id   uint64 // a counter in the high 32 bits, random in the low 32
-	tier budgetTier
+	// ownRetention is the one for which the volume was opened. It is not stored.
+	ownRetention time.Duration
+	tier         budgetTier
 	// fileMutex serializes indexing, reindexing and deletion. It guards the result of the last failed reindexing.
 	fileMutex sync.Mutex
 	scanError error
@@ -63,8 +65,8 @@ type volume struct {
 	// unexpired, or on which an unexpired one depends.
 	trimmedBy          policyVersion
 	isKeyframeObsolete bool
-	// precedesEviction means that newer video has been evicted. An open volume is then closed, to become deletable.
-	precedesEviction bool
+	// needsClosing makes an open volume deletable early, because newer video was evicted or a camera's retention changed.
+	needsClosing bool
 	// hasNewReadError makes the scrubber verify the volume next, because a bad sector is rarely the only one.
 	hasNewReadError bool
 }
