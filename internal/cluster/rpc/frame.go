@@ -60,6 +60,9 @@ type frameTransport interface {
 	// SetReadDeadline and SetWriteDeadline bound the calls that start afterwards.
 	SetReadDeadline(deadline time.Time) error
 	SetWriteDeadline(deadline time.Time) error
+	// DeferReads makes a read that finds no data wait for the process's next tick of period, so that arriving frames cause
+	// no wakeup. The first call must not be concurrent with a read. Later ones change the period, of a waiting read too.
+	DeferReads(period time.Duration)
 	// ReadFrame returns the next frame. The caller releases payload.
 	ReadFrame() (kind byte, payload *bufferpool.Buffer, err error)
 	// ReadCiphertext returns the size bytes that WriteFrameWithCiphertext sent after the frame just read.

@@ -131,6 +131,9 @@ func (c *localFrames) SetWriteDeadline(deadline time.Time) error {
 	return nil
 }
 
+// DeferReads does nothing, because a local frame arrives while the process is awake.
+func (*localFrames) DeferReads(time.Duration) {}
+
 func startTimeout(deadline *atomic.Pointer[time.Time]) <-chan time.Time {
 	if limit := deadline.Load(); limit != nil && !limit.IsZero() {
 		return time.After(time.Until(*limit))

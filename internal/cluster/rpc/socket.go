@@ -25,6 +25,7 @@ const (
 type socket struct {
 	net.Conn
 	records   recordReader
+	ticks     *tickReader // nil unless reads are deferred
 	partition *Partition
 	peerName  string
 
@@ -37,7 +38,20 @@ type socket struct {
 
 func newSocket(conn net.Conn) *socket {
 	setSocketOptions(conn)
-	return &socket{Conn: conn, records: recordReader{input: bufio.NewReaderSize(conn, readBufferSize)}}
+	s := &socket{Conn: conn}
+	s.records.input = bufio.NewReaderSize(readerFunc(s.readBytes), readBufferSize)
+	return s
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(output []byte) (int, error) { return f(output) }
+
+func (s *socket) readBytes(output []byte) (int, error) {
+	if s.ticks != nil {
+		return s.ticks.Read(output)
+	}
+	return s.Conn.Read(output)
 }
 
 func (s *socket) Read(output []byte) (int, error) {
@@ -52,7 +66,13 @@ func (s *socket) Read(output []byte) (int, error) {
 func (s *socket) readCiphertext(output []byte) error {
 	// Reading bytes that are already buffered cannot fail.
 	count, _ := io.ReadFull(s.records.input, output[:min(len(output), s.records.input.Buffered())])
-	if err := readFully(s.Conn, output[count:]); err != nil {
+	var err error
+	if s.ticks != nil {
+		_, err = io.ReadFull(s.ticks, output[count:])
+	} else {
+		err = readFully(s.Conn, output[count:])
+	}
+	if err != nil {
 		return err
 	}
 	return s.waitWhileBlocked(inbound, &s.readDeadline)

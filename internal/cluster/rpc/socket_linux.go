@@ -32,6 +32,18 @@ func setSocketOptions(conn net.Conn) {
 	}
 }
 
+// setReceiveLowWatermark reports whether it has set SO_RCVLOWAT.
+func setReceiveLowWatermark(conn net.Conn, byteCount int) (isSet bool) {
+	if tcpConn, isTCP := conn.(syscall.Conn); isTCP {
+		if raw, err := tcpConn.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) {
+				isSet = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount) == nil
+			})
+		}
+	}
+	return isSet
+}
+
 // readFully is io.ReadFull with one wakeup instead of one for each packet: SO_RCVLOWAT holds back the
 // poller until the remaining bytes have arrived or the receive window is full.
 func readFully(conn net.Conn, output []byte) error {

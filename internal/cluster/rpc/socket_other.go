@@ -14,3 +14,5 @@ func readFully(conn net.Conn, output []byte) error {
 	_, err := io.ReadFull(conn, output)
 	return err
 }
+
+func setReceiveLowWatermark(net.Conn, int) (isSet bool) { return false }

@@ -63,10 +63,20 @@ type routeKey struct {
 
 // route is one lane to one node. Its fields are guarded by the client's mutex.
 type route struct {
-	requests    *sendQueue[protocol.Request] // nil without a connection
-	calls       map[uint64]call
-	silentSince time.Time
-	nextDial    time.Time
+	requests     *sendQueue[protocol.Request] // nil without a connection
+	calls        map[uint64]call
+	deferredConn *rpc.FrameConn // the connection of a write lane, or nil
+	silentSince  time.Time
+	nextDial     time.Time
+}
+
+// updateReadPeriod is called when calls has become empty or non-empty.
+func (r *route) updateReadPeriod() {
+	if r.deferredConn != nil && len(r.calls) > 0 {
+		r.deferredConn.DeferReads(responseReadPeriod)
+	} else if r.deferredConn != nil {
+		r.deferredConn.DeferReads(idleReadPeriod)
+	}
 }
 
 type call struct {
@@ -132,7 +142,9 @@ func (c *Client) Send(node string, request protocol.Request, sent func(), done f
 			}
 		})
 	}
-	r.calls[id] = pending
+	if r.calls[id] = pending; len(r.calls) == 1 {
+		r.updateReadPeriod()
+	}
 	if r.silentSince.IsZero() {
 		r.silentSince = time.Now()
 	}
@@ -160,6 +172,12 @@ func (c *Client) connectRoute(key routeKey) *route {
 		r.requests = requests
 		c.group.Go(func() {
 			conn, err := c.dialNode(c.ctx, replicationProtocol, key.node)
+			if err == nil && key.lane == writeLane {
+				c.mutex.Lock()
+				r.deferredConn = conn
+				r.updateReadPeriod()
+				c.mutex.Unlock()
+			}
 			if err == nil {
 				err = c.exchangeMessages(conn, r, requests)
 			}
@@ -209,7 +227,9 @@ func (c *Client) takeCall(r *route, id uint64, isAnswered bool) (call, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	pending, found := r.calls[id]
-	delete(r.calls, id)
+	if delete(r.calls, id); len(r.calls) == 0 {
+		r.updateReadPeriod()
+	}
 	if isAnswered {
 		r.silentSince = time.Time{}
 		if len(r.calls) > 0 {
@@ -224,7 +244,7 @@ func (c *Client) failCalls(key routeKey, err error, hasDialFailed bool) {
 	c.mutex.Lock()
 	r := c.routes[key]
 	calls := r.calls
-	r.requests, r.calls = nil, map[uint64]call{}
+	r.requests, r.deferredConn, r.calls = nil, nil, map[uint64]call{}
 	if networkErr, ok := errors.AsType[net.Error](err); !ok || !networkErr.Timeout() {
 		r.silentSince = time.Time{}
 		if hasDialFailed {

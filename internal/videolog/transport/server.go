@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -13,6 +15,14 @@ import (
 const (
 	maxConcurrentReads   = 32
 	maxConcurrentQueries = 256
+)
+
+// Both ends read the write lane only at their process's ticks, so that all peers' segments, announcements and answers
+// share one wakeup (journal/shared-tick.md). A client that expects no answer looks only for the end of its connection.
+const (
+	requestReadPeriod  = 2 * tick.Interval
+	responseReadPeriod = tick.Interval
+	idleReadPeriod     = time.Minute
 )
 
 // Handler executes a request from peer and calls reply once, from any goroutine. It owns the
@@ -30,7 +40,7 @@ func Serve(server *rpc.Server, handler Handler) {
 		func(ctx context.Context, conn *rpc.FrameConn) {
 			ctx, cancel := context.WithCancel(ctx)
 			s := &session{
-				peer: conn.Peer(), handler: handler, responses: newSendQueue[protocol.Response](),
+				peer: conn.Peer(), conn: conn, handler: handler, responses: newSendQueue[protocol.Response](),
 				readSlots: make(chan struct{}, maxConcurrentReads), querySlots: make(chan struct{}, maxConcurrentQueries),
 			}
 			s.group.Go(func() {
@@ -51,6 +61,8 @@ func Serve(server *rpc.Server, handler Handler) {
 
 type session struct {
 	peer                  rpc.Peer
+	conn                  *rpc.FrameConn
+	isDeferred            bool
 	handler               Handler
 	responses             *sendQueue[protocol.Response]
 	readSlots, querySlots chan struct{}
@@ -61,6 +73,10 @@ func (s *session) dispatchRequest(ctx context.Context, id uint64, request protoc
 	slots := s.querySlots
 	switch selectLane(request.Kind) {
 	case writeLane:
+		if !s.isDeferred {
+			s.isDeferred = true
+			s.conn.DeferReads(requestReadPeriod)
+		}
 		s.handler(ctx, s.peer, request, s.buildReply(id, nil))
 		return
 	case readLane:
