@@ -26,6 +26,16 @@ const (
 	maxSerialCores = 0.5
 )
 
+// WaitForRound lets the other runnable work go first, so that the caller can batch its results. On one thread that
+// needs no timer, and so no second wakeup.
+func WaitForRound() {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
+	} else {
+		time.Sleep(500 * time.Microsecond)
+	}
+}
+
 // Governor sets GOMAXPROCS to 1 or to its limit. A process has at most one.
 type Governor struct {
 	mutex       sync.Mutex

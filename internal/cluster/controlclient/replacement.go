@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 )
 
@@ -17,7 +17,7 @@ const replacementCheckInterval = time.Second
 // node, control otherwise looks down, and it would hold camera sessions and send alerts from its persisted view.
 // listAddresses returns the control nodes to ask in each interval.
 func WatchForReplacement(ctx context.Context, env controlenv.Environment, listAddresses func() []string) {
-	for concurrency.Sleep(ctx, replacementCheckInterval) {
+	for tick.Sleep(ctx, replacementCheckInterval) {
 		var group sync.WaitGroup
 		for _, address := range listAddresses() {
 			group.Go(func() { checkReplacement(ctx, env, address) })

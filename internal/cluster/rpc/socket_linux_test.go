@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
@@ -59,4 +61,47 @@ func TestRetransmissionIntervalIsBoundedOnEarlierKernels(t *testing.T) {
 	knownbug.ExpectFailure(t, "slow-heal-on-old-kernels", func(t knownbug.T) {
 		require.LessOrEqual(t, time.Duration(longestMillis)*time.Millisecond, MaxRetransmissionInterval)
 	})
+}
+
+func TestDeferredReadEndsAtATickALargeBacklogADeadlineOrAClose(t *testing.T) {
+	const never = 1000 * time.Hour
+	server, client := startServer(t, nil)
+	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
+		for kind, payload, err := conn.ReadFrame(); err == nil && kind != 0; kind, payload, err = conn.ReadFrame() {
+			_ = conn.WriteFrame(kind, payload.Bytes)
+		}
+	})
+	conn, err := echoProtocol.Dial(t.Context(), client, server.Address())
+	require.NoError(t, err)
+	defer conn.Close()
+	startRead := func() <-chan error {
+		result := make(chan error, 1)
+		go func() {
+			_, _, err := conn.ReadFrame()
+			result <- err
+		}()
+		return result
+	}
+	conn.DeferReads(never)
+	result := startRead()
+	require.NoError(t, conn.WriteFrame(1, []byte("small")))
+	conn.DeferReads(tick.Interval)
+	require.NoError(t, <-result, "a waiting read follows the new period")
+
+	conn.DeferReads(never)
+	result = startRead()
+	require.NoError(t, conn.WriteFrame(1, []byte("small")))
+	require.NoError(t, conn.WriteFrame(1, make([]byte, 2*deferredBytes)))
+	require.NoError(t, <-result, "the backlog wakes the reader")
+	conn.DeferReads(tick.Interval)
+	require.NoError(t, <-startRead())
+
+	conn.DeferReads(never)
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Millisecond)))
+	require.ErrorIs(t, <-startRead(), os.ErrDeadlineExceeded)
+
+	require.NoError(t, conn.SetReadDeadline(time.Time{}))
+	result = startRead()
+	require.NoError(t, conn.WriteFrame(0))
+	require.ErrorIs(t, <-result, io.EOF)
 }

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -110,7 +110,7 @@ func NewChecker(client *rpc.Client, control *controlclient.Client, computeDigest
 // because at the end of an outage some peers find the leader first.
 func (c *Checker) Run(ctx context.Context) {
 	var reported summary
-	for concurrency.Sleep(ctx, pollInterval) {
+	for tick.Sleep(ctx, pollInterval) {
 		if c.control.IsConnected() {
 			reported = summary{}
 			continue

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog"
 )
@@ -99,7 +99,7 @@ func (s *Store) expireSnapshotPage(ctx context.Context, expiryTime clock.Time, e
 // runEvacuation copies the snapshots of a decommissioning node to other record nodes.
 func (s *Store) runEvacuation(ctx context.Context) {
 	var lastCopied databaseKey
-	for concurrency.Sleep(ctx, eventlog.HeartbeatInterval) {
+	for tick.Sleep(ctx, eventlog.HeartbeatInterval) {
 		if !s.isDecommissioning() {
 			lastCopied = nil
 			s.isEvacuated.Store(false)

@@ -64,7 +64,6 @@ func (s *substream) run(ctx context.Context, source streamSource) {
 	options := s.buildClientOptions(source)
 	options.SamplingInterval, options.GetSamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase
 	options.CameraClock, options.IsWatched = &s.dialer.cameraClock, s.feed.HasViewers
-	options.CoreCount = max(int(s.env.Config.Cores), 1)
 	options.OnDiscard, options.GetRefreshMode = lane.CountDiscardedFrame, s.dialer.assignment.getRefreshMode
 	client := rtsp.NewClient(options)
 	defer client.Close()

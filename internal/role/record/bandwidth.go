@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
@@ -38,7 +38,7 @@ func (r *role) measureBandwidth(ctx context.Context) float64 {
 // serveMeasurementRequests measures the sustained write rate whenever control asks for it, and sends the
 // bandwidth to offer on bandwidths. It returns when ctx ends.
 func (r *role) serveMeasurementRequests(ctx context.Context, control *controlclient.Client, bandwidths chan<- float64) {
-	for concurrency.Sleep(ctx, controlclient.GetHeartbeatInterval(cluster.RoleRecord)) {
+	for tick.Sleep(ctx, controlclient.GetHeartbeatInterval(cluster.RoleRecord)) {
 		if !control.IsDiskMeasurementRequested() {
 			continue
 		}

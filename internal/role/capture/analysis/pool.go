@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/base/parallelism"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/tracking"
 )
 
 const (
-	// dispatchDelay collects the frames that the substreams read at one shared tick.
-	dispatchDelay = 500 * time.Microsecond
 	// A frame times out after timeoutFactor times the median connection's latency, within these bounds.
 	// The lower bound leaves time for one resend within a 400 ms budget of which sampling takes 200.
 	timeoutFactor   = 3
@@ -97,18 +96,19 @@ func (p *pool) updateConnections(nodes []cluster.Node) {
 	}
 }
 
-// scheduleDispatch calls dispatchFrames within dispatchDelay.
+// scheduleDispatch calls dispatchFrames once the substreams have read the other frames of this tick.
 func (p *pool) scheduleDispatch() {
 	if p.isDispatchScheduled {
 		return
 	}
 	p.isDispatchScheduled = true
-	time.AfterFunc(dispatchDelay, func() {
+	go func() {
+		parallelism.WaitForRound()
 		p.dispatcher.mutex.Lock()
 		defer p.dispatcher.mutex.Unlock()
 		p.isDispatchScheduled = false
 		p.dispatchFrames(time.Now())
-	})
+	}()
 }
 
 // dispatchFrames sends due mailboxes while any connection has credit. Up to a batch of them goes to the same

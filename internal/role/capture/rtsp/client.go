@@ -54,8 +54,6 @@ type Options struct {
 	// frame is due, which delays it by at most 2 ms plus one tick and saves the wakeups for the others.
 	SamplingInterval time.Duration
 	GetSamplingPhase func() time.Duration
-	// CoreCount, unless zero, is the node's. Below four cores the tick is longer than 4 ms, up to 16 ms.
-	CoreCount int
 	// GetUrgentTime, unless nil, returns the capture time of the next frame that must not wait longer than BatchReads
 	// says. Earlier frames can wait 100 ms longer. It is called on the goroutine of Session.Run.
 	GetUrgentTime func() clock.Time

@@ -15,6 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -80,7 +81,7 @@ func TestWritesWithinTheCommitIntervalShareOneSync(t *testing.T) {
 		}
 		time.Sleep(2 * DefaultCommitInterval)
 		require.EqualValues(t, 200, f.GetStatus()[0].WrittenSegments)
-		require.EqualValues(t, 1+time.Second/DefaultCommitInterval, f.GetStatus()[0].Commits)
+		require.InDelta(t, 1+1/DefaultCommitInterval.Truncate(tick.Interval).Seconds(), f.GetStatus()[0].Commits, 1)
 	})
 }
 

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
+	"github.com/faircam/faircam/internal/base/tick"
 )
 
 const (
@@ -128,10 +130,11 @@ func (w *writer) popWrites(maxBytes int64, maxCount int) (writes []*write, size 
 func (w *writer) run() {
 	s := w.disk.store
 	defer w.closeVolumes(func(*appender) bool { return true })
-	intervalTimer := time.NewTimer(0)
+	var nextCommit time.Time
 	w.watchdog = time.AfterFunc(math.MaxInt64, w.handleSlowCommit)
 	defer w.watchdog.Stop()
 	for {
+		w.waitForBatch(nextCommit)
 		s.mutex.Lock()
 		writes, size := w.popWrites(w.getBatchLimit(), maxBatchSegments)
 		hasBacklog, isClosing := w.queue.Len() > 0, s.ctx.Err() != nil
@@ -142,17 +145,39 @@ func (w *writer) run() {
 		w.closeVolumes((*appender).isVolumeComplete)
 		switch {
 		case len(writes) > 0:
-			intervalTimer.Reset(s.options.CommitInterval)
-			w.commitWrites(writes, size)
+			nextCommit = time.Now()
 			if !hasBacklog {
-				w.waitForSignal(w.fullSignal, intervalTimer.C)
+				nextCommit = nextCommit.Add(getCommitDelay(s.options.CommitInterval))
 			}
+			w.commitWrites(writes, size)
 		case isClosing:
 			return
 		default:
 			w.waitForSignal(w.queuedSignal, nil)
 		}
 	}
+}
+
+// getCommitDelay returns the time until the last tick within interval, so that a commit needs no wakeup of its own.
+func getCommitDelay(interval time.Duration) time.Duration {
+	if interval < tick.Interval {
+		return interval
+	}
+	return tick.RoundUp(interval - tick.Interval)
+}
+
+// waitForBatch lets a batch grow until it is full or until nextCommit. With an empty queue it returns at once.
+func (w *writer) waitForBatch(nextCommit time.Time) {
+	w.disk.store.mutex.Lock()
+	isEmpty := w.queue.Len() == 0
+	w.disk.store.mutex.Unlock()
+	if isEmpty {
+		return
+	}
+	if delay := time.Until(nextCommit); delay > 0 {
+		w.waitForSignal(w.fullSignal, time.After(delay))
+	}
+	runtime.Gosched() // The other writes of this tick join the batch.
 }
 
 func (w *writer) waitForSignal(awaited signal, timeout <-chan time.Time) {
