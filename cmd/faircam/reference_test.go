@@ -61,7 +61,7 @@ func renderReference(application *kong.Application) string {
 }
 
 // clientFlags belong to every API client, and are not repeated.
-var clientFlags = []string{"`--url`", "`--token`", "`--ca-file`", "`--json`"}
+var clientFlags = []string{"`--url`", "`--token`", "`--ca-file`", "`--cell`", "`--json`"}
 
 func TestReferenceListsTodaysFlags(t *testing.T) {
 	parser, err := kong.New(&commandLine{}, buildParserOptions(t.Context())...)

@@ -21,6 +21,8 @@ const (
 type Page[T any] struct {
 	Items      []T    `json:"items" nullable:"false"`
 	NextCursor string `json:"next_cursor,omitempty" doc:"The cursor parameter of the next page. Absent on the last page."`
+	// The next field is set only by a hub.
+	IncompleteCells []string `json:"incomplete_cells,omitempty" doc:"The cells of which this list may lack events, because they are unreachable or catching up."`
 }
 
 // Problem is an error reply, in the format of RFC 9457.
@@ -33,6 +35,17 @@ type Problem struct {
 	// Resource is set when admission refuses a camera, and when too few record nodes have stored a revocation.
 	Resource          string `json:"resource,omitempty" doc:"The exhausted resource."`
 	RetryAfterSeconds int    `json:"retry_after_seconds,omitempty" doc:"The value of the Retry-After header."`
+}
+
+// NewProblem returns a problem with a formatted detail. A 503 may be repeated after a second.
+func NewProblem(status int, format string, arguments ...any) *Problem {
+	problem := &Problem{
+		Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, arguments...),
+	}
+	if status == http.StatusServiceUnavailable {
+		problem.RetryAfterSeconds = 1
+	}
+	return problem
 }
 
 // FieldError describes one invalid input.

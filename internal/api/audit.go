@@ -15,6 +15,7 @@ type AuditEntry struct {
 	Path    string    `json:"path"`
 	Object  string    `json:"object,omitempty" doc:"The kind and name of what the call read or changed, such as user alice."`
 	Site    string    `json:"site,omitempty" doc:"The site of the camera, or of its recording, at that time."`
+	Cell    string    `json:"cell,omitempty" doc:"The cell to which a hub forwarded the request."`
 	Camera  string    `json:"camera,omitempty"`
 	Status  int       `json:"status" doc:"The HTTP status of the reply."`
 	Detail  string    `json:"detail,omitempty"`

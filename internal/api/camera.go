@@ -44,6 +44,7 @@ type DetectionOptions struct {
 type Camera struct {
 	ID string `json:"id" readOnly:"true"`
 	CameraSpec
+	Cell               string         `json:"cell,omitempty" readOnly:"true" doc:"The cell that records the camera."`
 	ETag               string         `json:"etag" readOnly:"true" doc:"The value for If-Match. It changes when the camera is edited or removed."`
 	State              string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline or removed."`
 	Cause              string         `json:"cause,omitempty" readOnly:"true" doc:"The gap cause while the camera is not recorded."`

@@ -26,6 +26,7 @@ const (
 type Alert struct {
 	ID          string        `json:"id"`
 	Camera      string        `json:"camera"`
+	Cell        string        `json:"cell,omitempty" doc:"At a hub, the cell that raised the alert. The alert's times are on that cell's clock."`
 	CaptureTime time.Time     `json:"capture_time"`
 	Stale       bool          `json:"stale" doc:"The frame's age plus its time_error_ms was over 10 s at this delivery."`
 	CameraName  string        `json:"camera_name"`
@@ -77,6 +78,7 @@ type Health struct {
 	Time     time.Time `json:"time"`
 	Kind     string    `json:"kind" doc:"Such as node_down, slow_record_node, slow_detector, storage_alarm or control_unavailable."`
 	Node     string    `json:"node,omitempty"`
+	Cell     string    `json:"cell,omitempty" doc:"At a hub, the cell that has the problem."`
 	Healthy  bool      `json:"healthy" doc:"True when the problem has ended."`
 	Critical bool      `json:"critical" doc:"True when acknowledged video is lost."`
 	Notice   bool      `json:"notice" doc:"True when nothing has failed, but the cluster lacks redundancy."`

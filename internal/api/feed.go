@@ -15,4 +15,6 @@ type FeedState struct {
 	Role     string `json:"role"`
 	// Sites is the stream's filter. It is empty for all sites.
 	Sites []string `json:"sites"`
+	// IncompleteCells are the cells of a hub that are unreachable or catching up. They do not affect Complete.
+	IncompleteCells []string `json:"incomplete_cells,omitempty"`
 }

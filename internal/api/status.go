@@ -6,6 +6,7 @@ import "time"
 type Status struct {
 	Time    time.Time `json:"time"`
 	Gateway string    `json:"gateway" doc:"The node that replied."`
+	Cell    string    `json:"cell,omitempty" doc:"The name of this cluster, if it is a cell."`
 	Healthy bool      `json:"healthy" doc:"True when every problem is only a notice."`
 	// ControlLeader is empty while the control nodes have no leader or cannot be reached. The lags, rates and
 	// storage figures are then unknown, and zero.

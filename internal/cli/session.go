@@ -9,7 +9,9 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strings"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
@@ -18,6 +20,7 @@ type Options struct {
 	URL    []string `group:"Connection" env:"FAIRCAM_URL" default:"http://127.0.0.1:8080" help:"Gateway URL. With several, separated by commas, each host prefers them in its own order."`
 	Token  string   `group:"Connection" env:"FAIRCAM_TOKEN" help:"API token."`
 	CAFile string   `group:"Connection" env:"FAIRCAM_CA_FILE" name:"ca-file" placeholder:"FILE" help:"The cluster's ca.pem, for a gateway that serves its own certificate."`
+	Cell   string   `group:"Connection" env:"FAIRCAM_CELL" placeholder:"NAME" help:"Send the command to this cell, through the hub at --url."`
 	JSON   bool     `help:"Print the result as JSON."`
 }
 
@@ -35,8 +38,21 @@ func (o *Options) ProvideSession() (*Session, error) {
 	}
 	// The commands of one host keep to one gateway, which has seen their earlier changes.
 	hostname, _ := os.Hostname()
-	client, err := apiclient.New(apiclient.Options{URLs: o.URL, SpreadKey: hostname, Token: o.Token, CAFile: o.CAFile})
+	client, err := apiclient.New(apiclient.Options{URLs: o.listURLs(), SpreadKey: hostname, Token: o.Token, CAFile: o.CAFile})
 	return &Session{Client: client, asJSON: o.JSON}, err
+}
+
+// listURLs returns the URLs that precede the API's paths.
+func (o *Options) listURLs() []string {
+	if o.Cell == "" {
+		return o.URL
+	}
+	urls := make([]string, len(o.URL))
+	for index, hubURL := range o.URL {
+		root := strings.TrimSuffix(strings.TrimRight(strings.TrimSpace(hubURL), "/"), api.BasePath)
+		urls[index] = root + apiclient.BuildPath("cells", o.Cell)
+	}
+	return urls
 }
 
 // printResult prints value with --json, and otherwise the formatted line.

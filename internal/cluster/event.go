@@ -47,6 +47,8 @@ type Event struct {
 	Snapshot []byte `cbor:"Snapshot,omitempty"`
 	// Origin is set for alerts, their updates and audit entries of a camera, unless the first release stored them.
 	Origin *EventOrigin `cbor:"Origin,omitempty"`
+	// Import is set if the event came from a cell to its hub, or the reverse.
+	Import *EventImport `cbor:"Import,omitempty"`
 	// StreamPosition orders the segment events of one publisher. It is zero from a publisher that replays none.
 	StreamPosition clock.Time `cbor:"StreamPosition,omitempty"`
 	// Cameras are those that the Data of an analysis event names. Only its publisher has them.

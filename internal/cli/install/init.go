@@ -10,6 +10,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/google/renameio/v2"
 
+	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/enrollment"
 	"github.com/faircam/faircam/internal/cluster/pki"
@@ -22,6 +23,7 @@ const adminTokenFileName = "admin-token"
 type InitCommand struct {
 	Roles          []cluster.Role    `default:"control,gateway" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}. It always has control."`
 	Retention      cluster.Retention `placeholder:"DURATION" help:"How long video is kept, such as 14d. Admission reserves the space. Default: whatever the disks hold."`
+	Cell           string            `placeholder:"NAME" help:"Create a cell, which a hub can enroll. Its cameras' IDs start with NAME and a dot. The name cannot be changed or added later."`
 	MachineOptions `embed:""`
 	TokenOptions   `embed:""`
 	JSON           bool `help:"Print the result as JSON."`
@@ -35,7 +37,7 @@ func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if err := c.checkUnused(); err != nil {
 		return err
 	}
-	authority, adminToken, err := pki.NewAuthority()
+	authority, adminToken, err := pki.NewCellAuthority(c.Cell)
 	if err != nil {
 		return err
 	}
@@ -66,7 +68,24 @@ func (c *InitCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	if result.issuedToken, err = c.issueToken(c.TokenLifetime, nil, 0); err != nil {
 		return err
 	}
+	if c.Cell != "" && result.APIURL != "" && !c.NoStart {
+		if result.CellToken, err = createCellToken(ctx, result); err != nil { // The cluster exists, so its tokens must be printed.
+			fmt.Fprintf(os.Stderr, "No cell token was created: %v. Run `faircam cell token`.\n", err)
+		}
+	}
 	return printResult(result, c.JSON)
+}
+
+func createCellToken(ctx context.Context, installed summary) (string, error) {
+	client, err := apiclient.New(apiclient.Options{
+		URLs: []string{installed.APIURL}, Token: installed.AdminToken, CAFile: installed.CAFile,
+	})
+	if err != nil {
+		return "", err
+	}
+	defer client.Close()
+	token, err := client.CreateCellToken(ctx)
+	return token.Token, err
 }
 
 // checkUnused refuses to replace the keys of an installed cluster, without which its video is unreadable.

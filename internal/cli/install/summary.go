@@ -18,6 +18,7 @@ type summary struct {
 	APIURL     string          `json:"api_url,omitempty"`
 	CAFile     string          `json:"ca_file"`
 	AdminToken string          `json:"admin_token,omitempty"`
+	CellToken  string          `json:"cell_token,omitempty"`
 	issuedToken
 
 	adminTokenPath string
@@ -66,6 +67,9 @@ func (s summary) String() string {
 	if s.AdminToken != "" {
 		fmt.Fprintf(&text, "\nThe admin token, which is also in %s:\n  export FAIRCAM_TOKEN=%s\n", s.adminTokenPath,
 			s.AdminToken)
+	}
+	if s.CellToken != "" {
+		fmt.Fprintf(&text, "\nEnroll this cell at its hub within 7 days:\n  faircam cell add %s\n", s.CellToken)
 	}
 	if s.JoinToken != "" {
 		fmt.Fprintf(&text,

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/base/loopback"
 	"github.com/faircam/faircam/internal/cluster"
@@ -31,10 +32,14 @@ const (
 
 // Cluster is a running local cluster.
 type Cluster struct {
-	APIURL     string  `json:"api_url"` // of the first gateway
-	AdminToken string  `json:"admin_token"`
-	CAFile     string  `json:"ca_file"`
-	Nodes      []*Node `json:"-"`
+	APIURL     string `json:"api_url"` // of the first gateway
+	AdminToken string `json:"admin_token"`
+	CAFile     string `json:"ca_file"`
+	CellName   string `json:"cell,omitempty"`
+	DataDir    string `json:"data_dir"`
+	// Cells are the enrolled cells that run beside this cluster. Each has its own description.
+	Cells []*Cluster `json:"cells,omitempty"`
+	Nodes []*Node    `json:"-"`
 	// API is an admin client that fails over between the gateways.
 	API *apiclient.Client `json:"-"`
 
@@ -57,7 +62,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		}
 	}
 	options.DiskQuota = cmp.Or(options.DiskQuota, defaultDiskQuota)
-	c := &Cluster{options: options, CAFile: filepath.Join(options.DataDir, "ca.pem")}
+	c := &Cluster{
+		options: options, CellName: options.CellName, DataDir: options.DataDir, CAFile: filepath.Join(options.DataDir, "ca.pem"),
+	}
 	if c.lockFile, err = node.LockDirectory(options.DataDir); err != nil {
 		return nil, err
 	}
@@ -84,6 +91,18 @@ func (c *Cluster) GetNode(name string) *Node {
 // ListNodes returns the nodes that have one of the roles.
 func (c *Cluster) ListNodes(roles ...cluster.Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return !slices.Contains(roles, n.Role) })
+}
+
+// EnrollCell makes this cluster the hub of cell, also if that was created again.
+func (c *Cluster) EnrollCell(ctx context.Context, cell *Cluster) error {
+	token, err := cell.API.CreateCellToken(ctx)
+	if err == nil {
+		_, err = c.API.AddCell(ctx, token.Name, api.CellEnrollment{Token: token.Token, Replace: true})
+	}
+	if err != nil {
+		return fmt.Errorf("enroll cell %s: %w", cell.CellName, err)
+	}
+	return nil
 }
 
 // InjectFault is node.InjectFault for the named node. It needs Options.EnableFaultInjection.
@@ -139,7 +158,7 @@ func (c *Cluster) prepare() error {
 		!errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	stored, err := loadState(c.options.DataDir)
+	stored, err := loadState(c.options.DataDir, c.options.CellName)
 	if err != nil {
 		return err
 	}

@@ -86,6 +86,9 @@ func (c *Cluster) addNode(spec NodeSpec) error {
 			node.APIURL = "https://" + node.roleAddress
 		}
 	}
+	if spec.Role == cluster.RoleGateway && c.CellName != "" {
+		node.HubAddress = allocate("hub")
+	}
 	c.APIURL = cmp.Or(c.APIURL, node.APIURL)
 	return failure
 }
@@ -152,6 +155,9 @@ func (c *Cluster) buildCommand(node *Node) []string {
 		addFlag("disk-quota", divideQuota(RecordQuotaShare))
 	case cluster.RoleGateway:
 		addFlag("api-listen", node.roleAddress)
+		if node.HubAddress != "" {
+			addFlag("hub-listen", node.HubAddress)
+		}
 		if !c.options.DisableRTSP {
 			addFlag("rtsp-listen", "127.0.0.1:0")
 		}

@@ -36,6 +36,8 @@ type Options struct {
 	Executable string // default: this program
 	DataDir    string
 	Nodes      []NodeSpec
+	// CellName makes the cluster a cell.
+	CellName string
 	// Listen is the first gateway's API address. The default is a free loopback port.
 	Listen string
 	// DiskQuota bounds the recordings and spools of all nodes together, in bytes. The default is 2 GB.

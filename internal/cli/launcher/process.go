@@ -33,9 +33,10 @@ type Node struct {
 	FailureDomain string       `json:"failure_domain,omitempty"`
 	DataDir       string       `json:"data_dir"`
 	LogPath       string       `json:"log_file"`
-	Address       string       `json:"address"`           // RPC
-	MetricsURL    string       `json:"metrics_url"`       // base of /metrics, /healthz and /readyz
-	APIURL        string       `json:"api_url,omitempty"` // gateways only
+	Address       string       `json:"address"`               // RPC
+	MetricsURL    string       `json:"metrics_url"`           // base of /metrics, /healthz and /readyz
+	APIURL        string       `json:"api_url,omitempty"`     // gateways only
+	HubAddress    string       `json:"hub_address,omitempty"` // gateways of a cell only
 	Command       []string     `json:"command"`
 
 	roleAddress string // a control node's peer address or a gateway's API address

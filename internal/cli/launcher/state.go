@@ -28,12 +28,12 @@ type state struct {
 	NodeNames  map[cluster.Role][]string `json:"node_names"`
 }
 
-func loadState(directory string) (*state, error) {
+func loadState(directory, cellName string) (*state, error) {
 	loaded := &state{Version: stateVersion, Addresses: map[string]string{}}
 	path := filepath.Join(directory, stateFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		loaded.Authority, loaded.AdminToken, err = pki.NewAuthority()
+		loaded.Authority, loaded.AdminToken, err = pki.NewCellAuthority(cellName)
 		return loaded, err
 	}
 	if err == nil {
@@ -45,6 +45,10 @@ func loadState(directory string) (*state, error) {
 	if loaded.Version != stateVersion {
 		return nil, fmt.Errorf("%s has version %d, expected %d: use the release that wrote it", path, loaded.Version,
 			stateVersion)
+	}
+	if stored := pki.GetCellName(loaded.Authority.Root.Certificate); stored != cellName {
+		return nil, fmt.Errorf("--cell is %q but the cluster in %s was created with %q: repeat that, or use another directory",
+			cellName, directory, stored)
 	}
 	return loaded, nil
 }

@@ -24,7 +24,9 @@ type Command struct {
 	Listen    string              `placeholder:"HOST:PORT" help:"Address of the first gateway. Default: a free loopback port, kept between runs."`
 	Counts    launcher.NodeCounts `embed:""`
 	Simulate  int                 `placeholder:"N" help:"Add N simulated cameras, with an intrusion somewhere every few seconds."`
-	DiskQuota node.ByteSize       `placeholder:"SIZE" help:"Disk space of the whole cluster, such as 40GB. Default: a quarter of the free space, at most 20GB."`
+	Cell      string              `placeholder:"NAME" xor:"cells" help:"Make the cluster a cell. Its cameras' IDs start with NAME and a dot."`
+	Cells     int                 `placeholder:"N" xor:"cells" help:"Make the cluster a hub, and also start and enroll N cells of the same size. Each of them gets the cameras of --simulate."`
+	DiskQuota node.ByteSize       `placeholder:"SIZE" help:"Disk space of all clusters, such as 40GB. Default: a quarter of the free space, at most 20GB."`
 	Model     ModelFlags          `embed:""`
 }
 
@@ -33,31 +35,39 @@ func (c *Command) Run(ctx context.Context) error {
 	if err := c.Counts.Validate(); err != nil {
 		return err
 	}
-	if c.Simulate < 0 || c.Simulate > simulator.MaxCameraCount {
-		return fmt.Errorf("--simulate is %d: use 0 to %d", c.Simulate, simulator.MaxCameraCount)
+	if c.Cells < 0 || c.Cells > maxCellCount {
+		return fmt.Errorf("--cells is %d: use 0 to %d", c.Cells, maxCellCount)
+	}
+	if limit := simulator.MaxCameraCount / max(c.Cells, 1); c.Simulate < 0 || c.Simulate > limit {
+		return fmt.Errorf("--simulate is %d: use 0 to %d", c.Simulate, limit)
 	}
 	quota, err := c.chooseQuota()
 	if err != nil {
 		return err
 	}
+	quota /= node.ByteSize(c.Cells + 1)
 	specs := c.Counts.BuildSpecs()
 	c.Model.AddToNodes(specs)
-	fmt.Printf("Starting %d nodes in %s\n", len(specs), c.DataDir)
-	cluster, err := launcher.Start(ctx, launcher.Options{
-		DataDir: c.DataDir, Nodes: specs, Listen: c.Listen, DiskQuota: int64(quota),
-	})
+	fmt.Printf("Starting %d nodes in %s\n", len(specs)*(c.Cells+1), c.DataDir)
+	options := launcher.Options{DataDir: c.DataDir, CellName: c.Cell, Nodes: specs, Listen: c.Listen, DiskQuota: int64(quota)}
+	cluster, err := launcher.Start(ctx, options)
 	if err != nil {
 		return ignoreAfterSignal(ctx, err)
 	}
+	var cameras *simulator.Simulator
+	defer func() {
+		if stopClusters(cluster); cameras != nil {
+			cameras.Close() // after the clusters have stopped, so that no gap blames the cameras
+		}
+	}()
+	if err := startCells(ctx, cluster, options, c.Cells); err != nil {
+		return ignoreAfterSignal(ctx, err)
+	}
 	if c.Simulate > 0 {
-		cameras, err := startSimulation(ctx, cluster, c.DataDir, c.Simulate)
-		if err != nil {
-			cluster.Stop()
+		if cameras, err = startSimulation(ctx, cluster, c.Simulate); err != nil {
 			return ignoreAfterSignal(ctx, err)
 		}
-		defer cameras.Close() // after the cluster has stopped, so that no gap blames the cameras
 	}
-	defer cluster.Stop()
 	if err := cluster.WriteDescription(); err != nil {
 		return err
 	}
@@ -88,7 +98,7 @@ func (c *Command) chooseQuota() (node.ByteSize, error) {
 		}
 		quota = min(node.ByteSize(space.AvailableBytes/4), maxDefaultQuota)
 	}
-	recordCount := c.Counts.GetRecordCount()
+	recordCount := c.Counts.GetRecordCount() * (c.Cells + 1)
 	if minimum := node.ByteSize(recordCount) * minQuotaPerRecordNode; quota < minimum {
 		return 0, fmt.Errorf("--disk-quota is %s: %d record nodes need at least %s", quota, recordCount, minimum)
 	}

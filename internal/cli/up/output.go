@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +23,12 @@ const (
 func printSummary(cluster *launcher.Cluster, dataDir string, quota node.ByteSize, cameraCount int) {
 	examples := ""
 	if cameraCount > 0 {
-		examples = fmt.Sprintf("  Try        faircam inject intrusion cam-001 --data-dir %[1]q\n"+
-			"             faircam inject outage cam-001 --data-dir %[1]q\n", dataDir)
+		examples = fmt.Sprintf("  Try        faircam inject intrusion %[2]s --data-dir %[1]q\n"+
+			"             faircam inject outage %[2]s --data-dir %[1]q\n", dataDir,
+			qualifyCameraID(listRecordingClusters(cluster)[0], "cam-001"))
+	}
+	for _, cell := range cluster.Cells {
+		examples += fmt.Sprintf("  %-10s %s/#token=%s\n", cell.CellName, cell.APIURL, cell.AdminToken)
 	}
 	cameraCount = max(cameraCount, 1)
 	seconds := float64(quota) * launcher.RecordQuotaShare / storedBytesPerCameraSecond / float64(cameraCount)
@@ -51,7 +56,11 @@ func printActivity(ctx context.Context, cluster *launcher.Cluster) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	})
-	for _, member := range cluster.Nodes {
+	nodes := cluster.Nodes
+	for _, cell := range cluster.Cells {
+		nodes = slices.Concat(nodes, cell.Nodes)
+	}
+	for _, member := range nodes {
 		group.Go(func() {
 			select {
 			case <-member.Exited():

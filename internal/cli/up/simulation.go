@@ -14,35 +14,46 @@ const camerasPerSite = 4
 
 var siteNames = []string{"Central", "Harbor", "University", "Airport", "Old Town", "Stadium", "Riverside", "Museum"}
 
-// startSimulation serves cameraCount cameras from this process and admits them.
-func startSimulation(ctx context.Context, cluster *launcher.Cluster, dataDir string,
-	cameraCount int) (*simulator.Simulator, error) {
+// startSimulation serves cameraCount cameras for the cluster, or for each of its cells, and admits them.
+func startSimulation(ctx context.Context, cluster *launcher.Cluster, cameraCount int) (*simulator.Simulator, error) {
 	address, err := cluster.ReserveAddress("simulator")
 	if err != nil {
 		return nil, err
 	}
+	recorders := listRecordingClusters(cluster)
+	var configs []simulator.CameraConfig
+	for _, recorder := range recorders {
+		for _, config := range simulator.NewDemoCameras(cameraCount) {
+			config.ID = qualifyCameraID(recorder, config.ID)
+			configs = append(configs, config)
+		}
+	}
 	token := rand.Text()
 	cameras, err := simulator.Start(simulator.Options{
-		Seed: 1, ListenAddress: address, Cameras: simulator.NewDemoCameras(cameraCount),
+		Seed: 1, ListenAddress: address, Cameras: configs,
 		ControlAddress: "127.0.0.1:0", ControlToken: token,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("start simulated cameras: %w", err)
 	}
 	control := simulatorControl{URL: cameras.GetControlURL(), Token: token}
-	if err := control.writeFile(dataDir); err != nil {
+	if err := control.writeFile(cluster.DataDir); err != nil {
 		cameras.Close()
 		return nil, err
 	}
-	if err := admitCameras(ctx, cluster, cameras.ListCameras()); err != nil {
-		cameras.Close()
-		return nil, fmt.Errorf("admit simulated cameras: %w", err)
+	for index, recorder := range recorders {
+		// Each cell has sites of its own.
+		firstSiteIndex := index * ((cameraCount + camerasPerSite - 1) / camerasPerSite)
+		if err := admitCameras(ctx, recorder, cameras.ListCameras()[index*cameraCount:][:cameraCount], firstSiteIndex); err != nil {
+			cameras.Close()
+			return nil, fmt.Errorf("admit simulated cameras: %w", err)
+		}
 	}
 	return cameras, nil
 }
 
 // admitCameras keeps what the user has changed in cameras of an earlier run.
-func admitCameras(ctx context.Context, cluster *launcher.Cluster, cameras []simulator.CameraInfo) error {
+func admitCameras(ctx context.Context, cluster *launcher.Cluster, cameras []simulator.CameraInfo, firstSiteIndex int) error {
 	admitted, err := cluster.API.ListCameras(ctx)
 	if err != nil {
 		return err
@@ -55,7 +66,7 @@ func admitCameras(ctx context.Context, cluster *launcher.Cluster, cameras []simu
 	for index, camera := range cameras {
 		spec, found := specs[camera.ID]
 		if !found {
-			spec = buildDefaultSpec(index)
+			spec = buildDefaultSpec(firstSiteIndex*camerasPerSite + index)
 		}
 		spec.MainURL, spec.SubURL = camera.MainURL, camera.SubURL
 		inputs[index] = api.CameraInput{ID: camera.ID, CameraSpec: spec}

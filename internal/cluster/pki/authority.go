@@ -40,9 +40,19 @@ type Authority struct {
 }
 
 // NewAuthority creates the secrets of a new cluster and its first admin token.
-func NewAuthority() (authority *Authority, adminToken string, err error) {
+func NewAuthority() (authority *Authority, adminToken string, err error) { return NewCellAuthority("") }
+
+// NewCellAuthority is NewAuthority for the named cell or, if cellName is empty, for a cluster that is no cell.
+func NewCellAuthority(cellName string) (authority *Authority, adminToken string, err error) {
+	subject := pkix.Name{CommonName: "faircam cluster " + rand.Text()[:8]}
+	if cellName != "" {
+		if err := CheckCellName(cellName); err != nil {
+			return nil, "", err
+		}
+		subject.OrganizationalUnit = []string{cellName}
+	}
 	root, err := createKeyPair(&x509.Certificate{
-		Subject: pkix.Name{CommonName: "faircam cluster " + rand.Text()[:8]},
+		Subject: subject,
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}, nil)
 	if err != nil {

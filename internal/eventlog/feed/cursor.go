@@ -133,3 +133,6 @@ func (c *cursor) setPosition(name string, position clock.Time) {
 	// The encoding must not depend on the order of the calls.
 	slices.SortFunc(c.exceptions, func(a, b cursorException) int { return cmp.Compare(a.sourceHash, b.sourceHash) })
 }
+
+// MakeCursor returns a cursor that is followed by the events that were published after start.
+func MakeCursor(start clock.Time) string { return cursor{shared: start, newestJoin: start}.encode() }

@@ -4,6 +4,7 @@ package feed
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -52,6 +53,8 @@ type Feed struct {
 	selection        cameraSelection
 	// isIsolated means that no path delivers the events of a capture node that may be running.
 	isIsolated bool
+	// isRemotelyIsolated is the same for the publishers of other clusters.
+	isRemotelyIsolated atomic.Bool
 	// These describe the latest read of each kind.
 	hasBackfillFailed, hasPendingReadFailed bool
 }

@@ -123,3 +123,10 @@ func (f *Feed) ListMatches(alert *cluster.Event) (onsetMatchIDs, positionMatchID
 	}
 	return onsetMatchIDs, positionMatchIDs
 }
+
+// HasDelivered reports whether a record of event is in memory.
+func (f *Feed) HasDelivered(event *cluster.Event) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.recentIdentities[eventlog.GetIdentity(event)] != nil
+}

@@ -131,7 +131,7 @@ func (f *Feed) shedConsumersIfIsolated() {
 		}
 	}
 	// In an outage, a node that is really down would otherwise end the working streams of every gateway.
-	f.isIsolated = f.isIsolated || hasUnknownSource && !hasCoveredSource
+	f.isIsolated = f.isIsolated || (hasUnknownSource || f.isRemotelyIsolated.Load()) && !hasCoveredSource
 	if mayHavePeer := hasPeer || !isViewCurrent && !hasCoveredSource; !f.isIsolated || !mayHavePeer {
 		return
 	}
@@ -148,3 +148,7 @@ func (f *Feed) IsIsolated() bool {
 	defer f.mutex.Unlock()
 	return f.isIsolated
 }
+
+// SetRemoteIsolation says whether this gateway of a hub hears no cell, while another may. Unless it hears a capture node,
+// it then ends its consumers' streams.
+func (f *Feed) SetRemoteIsolation(isIsolated bool) { f.isRemotelyIsolated.Store(isIsolated) }

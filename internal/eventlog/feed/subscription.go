@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -24,6 +25,8 @@ const (
 type Filter struct {
 	Types   []cluster.EventType // empty selects none
 	Cameras []string            // empty selects all; events without a camera always match
+	// CameraPrefix selects only the cameras whose IDs start with it.
+	CameraPrefix string
 	// IsOrdered makes newer events wait for the replay of the cursor, unless the event group fails to answer.
 	IsOrdered bool
 	// IsPinned is for a consumer that cannot move to another gateway. An isolated feed does not end it.
@@ -38,11 +41,12 @@ type queuedRecord struct {
 
 // Subscription is one consumer's bounded queue.
 type Subscription struct {
-	feed     *Feed
-	types    []cluster.EventType
-	cameras  map[string]bool
-	ready    chan struct{}
-	isPinned bool
+	feed         *Feed
+	types        []cluster.EventType
+	cameras      map[string]bool
+	cameraPrefix string
+	ready        chan struct{}
+	isPinned     bool
 	// startDeliveryCount is Feed.deliveryCount at the subscription's start.
 	startDeliveryCount uint64
 
@@ -62,7 +66,7 @@ type Subscription struct {
 func newSubscription(feed *Feed, filter Filter, cursor string) *Subscription {
 	s := &Subscription{
 		feed: feed, types: slices.Clone(filter.Types), cameras: map[string]bool{}, ready: make(chan struct{}, 1),
-		isPinned: filter.IsPinned, cursor: cursor, startDeliveryCount: feed.deliveryCount,
+		cameraPrefix: filter.CameraPrefix, isPinned: filter.IsPinned, cursor: cursor, startDeliveryCount: feed.deliveryCount,
 		waitsForReplay: filter.IsOrdered, pendingRanges: map[string]*pendingRange{},
 	}
 	for _, camera := range filter.Cameras {
@@ -88,6 +92,13 @@ func (s *Subscription) IsComplete() bool {
 	defer s.feed.mutex.Unlock()
 	return s.replayed == nil && !s.feed.isIsolated && !s.feed.hasBackfillFailed &&
 		(len(s.pendingRanges) == 0 || !s.feed.hasPendingReadFailed)
+}
+
+// IsDrained reports whether Drain has returned every resumable event that the feed has for the subscription.
+func (s *Subscription) IsDrained() bool {
+	s.feed.mutex.Lock()
+	defer s.feed.mutex.Unlock()
+	return s.isDrained()
 }
 
 func (s *Subscription) isDrained() bool {
@@ -172,7 +183,8 @@ func (s *Subscription) hasType(eventType cluster.EventType) bool {
 }
 
 func (s *Subscription) matchesEvent(event *cluster.Event) bool {
-	return s.hasType(event.Type) && (len(s.cameras) == 0 || event.Camera == "" || s.cameras[event.Camera])
+	return s.hasType(event.Type) && strings.HasPrefix(event.Camera, s.cameraPrefix) &&
+		(len(s.cameras) == 0 || event.Camera == "" || s.cameras[event.Camera])
 }
 
 func (s *Subscription) offerResumable(queued queuedRecord) {

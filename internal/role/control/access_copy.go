@@ -26,7 +26,7 @@ const maxDeletedAccessCopies = 10_000
 // accessKinds tells, for each kind that has copies, whether a deletion revokes something and so must be kept.
 var accessKinds = map[string]bool{
 	"user": true, "token": true, cameraTombstoneKind: true, accessBaselineKind: true, formerRecordNodeKind: true,
-	"revoked_session": false, "revoked_bootstrap_token": false,
+	controlclient.HubAccessKind: false, "revoked_session": false, "revoked_bootstrap_token": false,
 	controlclient.NodeRevocationKind: false, controlclient.JoinRevocationKind: false,
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -82,7 +83,7 @@ func (c *cameraService) reserveCamera(camera cluster.Camera, isNew bool) (releas
 
 // admitCamera returns the camera that put results in, and adds its demand to total.
 func (c *cameraService) admitCamera(put controlclient.CameraPut, total *admissionTotal) controlclient.PutResult {
-	if err := validateKey("camera id", put.ID); err != nil {
+	if err := cmp.Or(validateKey("camera id", put.ID), c.store.checkCameraPrefix(put.ID)); err != nil {
 		return controlclient.PutResult{Err: err}
 	}
 	if isValid := put.Spec.BitrateMbps >= 0 && put.Spec.BitrateMbps <= maxBitrateMbps; !isValid {

@@ -55,7 +55,7 @@ func (d *documentService) putDocument(request *controlclient.Document,
 			"the cluster has the limit of %d users, tokens and outputs: delete some first", controlclient.MaxDocumentCount)
 	}
 	if err := cmp.Or(validateKey("document kind", request.Kind), validateKey("document key", request.Key),
-		checkRevision(request, stored.Revision), d.checkGuards(guards)); err != nil {
+		checkRevision(request, stored.Revision), d.checkGuards(guards), d.store.checkCellPrefix(request)); err != nil {
 		return nil, err
 	}
 	stored = *request

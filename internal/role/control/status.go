@@ -170,7 +170,11 @@ func (r *statusReporter) addRedundancyWarnings(status *statusBuilder) {
 		}
 		return len(machines)
 	}
-	for _, role := range []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect} {
+	roles := []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect}
+	if r.store.isHubWithoutCameras() {
+		roles = []cluster.Role{cluster.RoleRecord}
+	}
+	for _, role := range roles {
 		if count, minCount := countMachines(role), placement.GetMinMachineCount(role); count < minCount {
 			status.addWarning("too_few_machines", "", "%d %s machines are available and the minimum is %d: start or add one",
 				count, role, minCount)

@@ -105,6 +105,14 @@ func (s *cameraService) putCameras(call *request, input *putCamerasInput) (*json
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(items, func(item api.CameraInput) bool { return s.proxy.hub.FindCell(item.ID) != "" }) {
+		return s.putCamerasOfCells(call, input, items)
+	}
+	return s.putOwnCameras(call, input, items)
+}
+
+func (s *cameraService) putOwnCameras(call *request, input *putCamerasInput,
+	items []api.CameraInput) (*jsonReply[api.Page[api.CameraResult]], error) {
 	names, err := s.prepareCameraChecks(call, items,
 		slices.ContainsFunc(items, func(item api.CameraInput) bool { return item.IfMatch != "" }))
 	if err != nil {
@@ -176,6 +184,9 @@ func (s *cameraService) prepareCameraChecks(call *request, items []api.CameraInp
 
 func (s *cameraService) prepareCameraPut(call *request, input api.CameraInput, preconditions Preconditions,
 	names *cameraNames) (controlclient.CameraPut, error) {
+	if err := s.directory.checkCameraID(input.ID); err != nil {
+		return controlclient.CameraPut{}, err
+	}
 	stored, exists := s.control.GetCamera(input.ID)
 	if exists && !call.principal.HasSite(stored.Spec.Site) {
 		return controlclient.CameraPut{}, newSiteProblem(call.principal, input.ID)

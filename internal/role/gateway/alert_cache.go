@@ -53,20 +53,26 @@ func (c *alertCache) getAlert(ctx context.Context, id string) (cluster.Event, er
 	return event, err
 }
 
-func (c *alertCache) getSnapshot(ctx context.Context, alert cluster.Event) ([]byte, error) {
+// getSnapshot calls read once for all concurrent callers.
+func (c *alertCache) getSnapshot(ctx context.Context, alert cluster.Event,
+	read func(context.Context, cluster.Event) ([]byte, error)) ([]byte, error) {
 	if snapshot, found := c.snapshots.Get(alert.ID); found {
 		return snapshot, nil
 	}
 	snapshot, err, _ := c.snapshotReads.Do(alert.ID, func() (any, error) {
-		return c.readSnapshot(context.WithoutCancel(ctx), alert)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), defaultRouteTimeout)
+		defer cancel()
+		snapshot, err := read(ctx, alert)
+		if err == nil {
+			c.snapshots.Add(alert.ID, snapshot)
+		}
+		return snapshot, err
 	})
 	return snapshot.([]byte), err
 }
 
 // readSnapshot asks the nodes that the alert names, and every record node only once those should have the snapshot.
 func (c *alertCache) readSnapshot(ctx context.Context, alert cluster.Event) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, defaultRouteTimeout)
-	defer cancel()
 	snapshot, err := c.query.ReadSnapshot(ctx, &alert, false)
 	for err != nil && len(alert.Alert.SnapshotNodes) > 0 &&
 		c.clock.Now().Sub(alert.Alert.RaisedAt).Abs() < snapshotStoreTimeout &&
@@ -75,9 +81,6 @@ func (c *alertCache) readSnapshot(ctx context.Context, alert cluster.Event) ([]b
 	}
 	if err != nil {
 		snapshot, err = c.query.ReadSnapshot(ctx, &alert, true)
-	}
-	if err == nil {
-		c.snapshots.Add(alert.ID, snapshot)
 	}
 	return snapshot, err
 }

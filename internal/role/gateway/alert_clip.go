@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -24,6 +25,10 @@ func (s *playbackService) writeAlertClip(call *request, input *AlertPath) error 
 	event, err := s.alerts.findAlert(call, input.AlertID)
 	if err != nil {
 		return err
+	}
+	if event.Import != nil {
+		call.cell = cluster.GetCellPrefix(event.Camera)
+		return s.proxy.forwardCall(call)
 	}
 	interval := clock.Interval{Start: event.Time, End: event.Time.Add(alertClipMargin)}
 	if !call.principal.HasAllSites() {

@@ -19,6 +19,7 @@ type listAlertsInput struct {
 }
 
 func (s *alertService) listAlerts(call *request, input *listAlertsInput) (*jsonReply[api.Page[api.Alert]], error) {
+	incompleteCells := s.proxy.hub.ListIncompleteCells(call.principal.Grant) // before the read, which may miss their events
 	query, err := s.eventReader.parseEventQuery(call, cluster.EventAlert, input.EventQuery)
 	if err != nil {
 		return nil, err
@@ -41,7 +42,9 @@ func (s *alertService) listAlerts(call *request, input *listAlertsInput) (*jsonR
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(api.Page[api.Alert]{Items: alerts, NextCursor: encodeEventCursor(call, next)})
+	return replyWith(api.Page[api.Alert]{
+		Items: alerts, NextCursor: encodeEventCursor(call, next), IncompleteCells: incompleteCells,
+	})
 }
 
 // readAlerts returns one page of alerts with their updates. The caller has limited options to its sites.

@@ -34,6 +34,7 @@ type alertService struct {
 	directory   *cameraDirectory
 	eventReader *eventReader
 	streams     *streamSender
+	proxy       *cellProxy
 }
 
 func (s *alertService) addRoutes(routes *router) {
@@ -99,7 +100,7 @@ func (s *alertService) findAlert(call *request, id string) (cluster.Event, error
 		return event, err
 	}
 	call.camera, _ = s.control.GetCamera(event.Camera)
-	call.camera.ID, call.recordedSite, call.alertTime = event.Camera, new(s.directory.getEventSite(&event)), event.Time
+	call.camera.ID, call.recordedSite, call.alertTime = event.Camera, new(s.directory.getEventSite(&event)), event.GetLocalTime()
 	if !call.principal.HasSite(call.getSite()) {
 		return event, newProblem(http.StatusForbidden,
 			"alert %q was raised outside the sites of %s, which are %q: ask an admin for access", id, call.principal.Name,
@@ -129,8 +130,15 @@ func (s *alertService) writeSnapshot(call *request, input *AlertPath) error {
 		return newProblem(http.StatusNotFound, "alert %q has no snapshot: play the video of camera %q at %s", event.ID,
 			event.Camera, event.Time)
 	}
-	snapshot, err := s.alertCache.getSnapshot(call, event)
+	readSnapshot := s.alertCache.readSnapshot
+	if event.Import != nil {
+		call.cell = cluster.GetCellPrefix(event.Camera)
+		readSnapshot = func(ctx context.Context, _ cluster.Event) ([]byte, error) { return s.proxy.fetchSnapshot(ctx, call) }
+	}
+	snapshot, err := s.alertCache.getSnapshot(call, event, readSnapshot)
 	switch {
+	case err != nil && event.Import != nil:
+		return err
 	case errors.Is(err, eventlog.ErrNotFound):
 		return newProblem(http.StatusNotFound, "no running record node has the snapshot of alert %q, which was deleted for "+
 			"space or lost with the nodes %q: play the video of camera %q at %s", event.ID, event.Alert.SnapshotNodes,
@@ -148,13 +156,16 @@ func (s *alertService) convertAlert(event *cluster.Event) api.Alert {
 	origin := s.directory.getEventOrigin(event)
 	alert := api.Alert{
 		ID: event.ID, Camera: event.Camera, CaptureTime: event.Time.Std(), State: api.AlertOpen,
-		Stale:      s.isStale(event.Time, event.Alert.TimeError),
+		Stale:      s.isStale(event.GetLocalTime(), event.Alert.TimeError),
 		CameraName: origin.CameraName, Site: origin.Site, Priority: string(origin.Priority),
 		RaisedAt: cmp.Or(event.Alert.RaisedAt, event.Time).Std(),
 		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box,
 		Confidence: event.Alert.Confidence, Object: event.Alert.Object, Class: event.Alert.Class,
 		ZoneName: event.Alert.ZoneName, Position: cluster.GetFootPosition(event.Alert.Box),
 		OnsetTime: api.ConvertOptionalTime(event.Alert.Onset), TimeErrorMillis: event.Alert.TimeError.Milliseconds(),
+	}
+	if event.Import != nil {
+		alert.Cell = cluster.GetCellPrefix(event.Camera)
 	}
 	if event.Alert.HasSnapshot {
 		alert.SnapshotURL = api.BasePath + "/alerts/" + url.PathEscape(event.ID) + "/snapshot.jpg"

@@ -96,7 +96,7 @@ func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*
 }
 
 // namedCollections are the first parts of the paths whose second part is a name.
-var namedCollections = []string{"alerts", "cameras", "nodes", "outputs", "sites", "tokens", "users"}
+var namedCollections = []string{"alerts", "cameras", "cells", "nodes", "outputs", "sites", "tokens", "users"}
 
 // describeObject names what a path addresses, such as "user alice" or "hold h1 of camera c1".
 func describeObject(path string) string {
@@ -123,8 +123,8 @@ type auditor struct {
 }
 
 type auditKey struct {
-	user, tokenID, address, action, target, detail string
-	status                                         int
+	user, tokenID, address, action, cell, target, detail string
+	status                                               int
 }
 
 func newAuditor(env *node.Env, publisher *eventpublisher.Publisher) *auditor {
@@ -233,11 +233,11 @@ func (a *auditor) isRecent(key auditKey) bool {
 func (a *auditor) buildKey(call *request, status int) auditKey {
 	key := auditKey{
 		user: call.principal.Name, tokenID: call.principal.GetTokenID(), address: call.getClientAddress(),
-		action: call.route.id, target: call.camera.ID, detail: call.auditDetail, status: status,
+		action: call.route.id, cell: call.cell, target: call.camera.ID, detail: call.auditDetail, status: status,
 	}
 	now := a.env.Clock.Now()
 	if a.isLiveThumbnail(call, now) {
-		key.target, call.auditDetail = "", "also the pictures of other new alerts, for "+auditRepeatInterval.String()
+		key.cell, key.target, call.auditDetail = "", "", "also the pictures of other new alerts, for "+auditRepeatInterval.String()
 	} else if call.principal.Name == "" { // An anonymous caller must not choose the number of entries.
 		key.target = ""
 	} else if key.target == "" || call.alertTime != 0 {
@@ -251,7 +251,7 @@ func (a *auditor) buildEvent(call *request, status int) cluster.Event {
 	entry := api.AuditEntry{
 		ID: rand.Text(), Time: now.Std(), Gateway: a.env.Config.Name, Address: call.getClientAddress(),
 		User: call.principal.Name, TokenID: call.principal.GetTokenID(), ViaLink: call.link != nil,
-		Action: call.route.id, Camera: call.camera.ID, Status: status,
+		Action: call.route.id, Cell: call.cell, Camera: call.camera.ID, Status: status,
 		Path:   fmt.Sprintf("%.*s", maxAuditPathRunes, call.httpRequest.URL.Path),
 		Detail: fmt.Sprintf("%.*s", maxAuditDetailRunes, call.auditDetail),
 	}

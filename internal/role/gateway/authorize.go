@@ -13,6 +13,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/eventlog"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 )
 
 const (
@@ -30,6 +32,7 @@ type authorizer struct {
 	view       *viewGuard
 	viewCheck  *viewcheck.Checker
 	directory  *cameraDirectory
+	hub        *hub.Service
 }
 
 // authorizeCall authenticates a call, checks it against its route, and sets its principal and camera.
@@ -39,9 +42,15 @@ func (a *authorizer) authorizeCall(call *request) error {
 	}
 	id, namesCamera := call.httpRequest.PathValue("id"), strings.HasPrefix(call.route.path, cameraPathPrefix)
 	if namesCamera {
-		call.camera, _ = a.control.GetCamera(id) // the audit entry of a refusal names it too
+		call.camera, _ = a.directory.getCamera(id) // the audit entry of a refusal names it too
 	}
 	err := checkRouteAccess(call.principal, call.route)
+	if err == nil {
+		err = a.selectCell(call)
+	}
+	if err == nil && call.isServedByCell() { // The cell checks the sites.
+		return nil
+	}
 	if err == nil && namesCamera && (call.camera.ID != "" || !call.route.createsCamera) {
 		call.camera, err = a.findCamera(call, id)
 	}
@@ -60,7 +69,7 @@ func (a *authorizer) checkCameraFilter(call *request) error {
 	// A feed filters each event by its own site, and a camera can have moved since the stream that it resumes began.
 	isResumed := call.httpRequest.Header.Get("Last-Event-ID") != "" || call.httpRequest.URL.Query().Get("cursor") != ""
 	for _, id := range cameraIDs {
-		if camera, exists := a.control.GetCamera(id); exists && !call.route.servesRecordings &&
+		if camera, exists := a.directory.getCamera(id); exists && !call.route.servesRecordings &&
 			!call.principal.HasSite(camera.Spec.Site) && (!isResumed || !call.hasFormerSite(&camera)) {
 			return newSiteProblem(call.principal, id)
 		}
@@ -70,6 +79,11 @@ func (a *authorizer) checkCameraFilter(call *request) error {
 
 func (a *authorizer) authenticateCall(call *request) (err error) {
 	call.hasCredential = true
+	if caller, isForwarded := call.Value(forwardedCallerKey{}).(federation.Caller); isForwarded {
+		call.principal = auth.NewForwardedPrincipal(caller.Name, auth.Grant{Role: caller.Role, Sites: caller.Sites})
+		call.link = caller.Link
+		return nil
+	}
 	if header := call.httpRequest.Header.Get("Authorization"); header != "" {
 		scheme, token, _ := strings.Cut(header, " ")
 		if !strings.EqualFold(scheme, "Bearer") {
@@ -113,6 +127,12 @@ func (a *authorizer) refreshPrincipal(call *request) error {
 		return err
 	}
 	call.principal = principal
+	if call.forwardedGrant != nil {
+		if !principal.Includes(*call.forwardedGrant) {
+			return newProblem(http.StatusForbidden, "%s has lost a role or a site during the request: repeat it", principal.Name)
+		}
+		return nil
+	}
 	if call.camera.ID != "" && !principal.HasSite(call.getSite()) {
 		return newSiteProblem(principal, call.camera.ID)
 	}
@@ -138,12 +158,16 @@ func checkRouteAccess(principal auth.Principal, declaration *route) error {
 
 // findCamera returns a camera, which may be a removed one, and an error unless the caller has its site.
 func (a *authorizer) findCamera(call *request, id string) (cluster.Camera, error) {
-	camera, found := a.control.GetCamera(id)
+	camera, found := a.directory.getCamera(id)
 	if !found {
-		if err := a.view.syncView(); err != nil {
+		if cell := a.hub.FindCell(id); cell != "" {
+			if err := a.hub.RefreshCameras(call, cell); err != nil {
+				return camera, err
+			}
+		} else if err := a.view.syncView(); err != nil {
 			return camera, fmt.Errorf("camera %.100q is not in this gateway's view, which may be outdated: %w", id, err)
 		}
-		camera, found = a.control.GetCamera(id)
+		camera, found = a.directory.getCamera(id)
 	}
 	if !found {
 		return camera, newProblem(http.StatusNotFound, "camera %.100q does not exist: use an ID from GET /cameras", id)
@@ -183,8 +207,12 @@ func (a *authorizer) findFilterCameras(call *request) ([]string, error) {
 }
 
 // isFormerCamera reports whether id has audit entries in the caller's sites, which outlive a removed camera.
+// For a camera of a cell, it looks for alerts.
 func (a *authorizer) isFormerCamera(call *request, id string) (bool, error) {
 	options := eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1}
+	if a.hub.FindCell(id) != "" {
+		options.Type = cluster.EventAlert
+	}
 	if !call.principal.HasAllSites() {
 		options.Labels = append(options.Labels, makeLabels(eventlog.SiteField, call.principal.Sites...))
 	}

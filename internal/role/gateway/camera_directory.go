@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"fmt"
+
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 )
 
@@ -11,6 +14,39 @@ import (
 type cameraDirectory struct {
 	control *controlclient.Client
 	cameras *monitor.Cameras
+	hub     *hub.Service
+	// cellName is empty unless this cluster is a cell.
+	cellName string
+}
+
+// getCamera also finds the cameras of a hub's cells, with only the fields that decide who may watch them.
+func (d *cameraDirectory) getCamera(id string) (cluster.Camera, bool) {
+	entry, isOfCell := d.hub.GetCamera(id)
+	if !isOfCell {
+		return d.control.GetCamera(id)
+	}
+	camera := cluster.Camera{ID: id, Spec: cluster.CameraSpec{Site: entry.Site}}
+	if entry.HasSubstream {
+		camera.Spec.SubURL = substreamName
+	}
+	if entry.IsRemoved {
+		camera.RemovedAt = 1
+	}
+	if entry.SiteSince != 0 { // The cell alone knows which former site has which part of the earlier time.
+		for _, site := range append([]string{""}, entry.FormerSites...) {
+			camera.SiteHistory = append(camera.SiteHistory, cluster.FormerSite{Site: site, Until: entry.SiteSince})
+		}
+	}
+	return camera, true
+}
+
+// checkCameraID refuses, in a cell, an ID by which its hub could not find it.
+func (d *cameraDirectory) checkCameraID(id string) error {
+	if d.cellName == "" || cluster.GetCellPrefix(id) == d.cellName {
+		return nil
+	}
+	return newFieldProblem("path.id", id, fmt.Sprintf("every ID in cell %q starts with its name: use %q", d.cellName,
+		d.cellName+"."+id))
 }
 
 // selectCameras returns the matching cameras of the caller's sites, removed ones too, ordered by ID.

@@ -33,6 +33,7 @@ type cameraService struct {
 	viewCheck  *viewcheck.Checker
 	directory  *cameraDirectory
 	lists      *listLimiter
+	proxy      *cellProxy
 	// schemas validates the items of a batch.
 	schemas huma.Registry
 }
@@ -117,7 +118,7 @@ func (s *cameraService) convertCamera(live monitor.Camera) api.Camera {
 		status.AcknowledgedUntil = 0
 	}
 	camera := api.Camera{
-		ID: live.ID, CameraSpec: cameraspec.Format(live.Spec), Owner: live.Owner, Standby: live.Standby,
+		ID: live.ID, Cell: s.directory.cellName, CameraSpec: cameraspec.Format(live.Spec), Owner: live.Owner, Standby: live.Standby,
 		LastMove:   api.NewCameraMove(live.LastMove),
 		ETag:       s.computeCameraETag(live.Camera),
 		AdmittedAt: live.AdmittedAt.Std(), DisarmedZones: listDisarmedZones(live.Camera, s.env.Clock.Now()),

@@ -22,8 +22,8 @@ const maxCaseCameraCount = 64
 func (s *playbackService) addCaseRoutes(routes *router) {
 	addStreamRoute(routes, route{
 		id: "export_case", method: http.MethodGet, path: "/case.zip", role: auth.RoleViewer, auditsView: true,
-		servesRecordings: true,
-		summary:          "Download an interval of up to 64 cameras as a zip file with one signed manifest",
+		servesRecordings: true, servedBy: servedByQueriedCell,
+		summary: "Download an interval of up to 64 cameras as a zip file with one signed manifest",
 	}, "application/zip", s.writeCase)
 }
 

@@ -29,7 +29,7 @@ type encodedEvent struct {
 }
 
 func (s *feedService) encodeEvent(event *cluster.Event) (*encodedEvent, error) {
-	stale := event.Type == cluster.EventAlert && s.alerts.isStale(event.Time, event.Alert.TimeError)
+	stale := event.Type == cluster.EventAlert && s.alerts.isStale(event.GetLocalTime(), event.Alert.TimeError)
 	slot := &s.encodedEvents[maphash.Comparable(eventCacheSeed, event)%uint64(len(s.encodedEvents))]
 	if cached := slot.Load(); cached != nil && cached.event == event && cached.stale == stale {
 		return cached, nil

@@ -103,7 +103,7 @@ func (e *eventStream) run() error {
 func (e *eventStream) writeKeepalive() error {
 	text := ": keepalive\n"
 	if cursor := e.urgent.GetCursor(); cursor != e.sentCursor {
-		text, e.sentCursor = text+"id: "+cursor+"\n", cursor
+		text, e.sentCursor = text+"id: "+e.service.cursorPrefix+cursor+"\n", cursor
 	}
 	if _, err := io.WriteString(e.call.writer, text+"\n"); err != nil {
 		return err
@@ -121,7 +121,8 @@ func (e *eventStream) writeState() error {
 	}
 	state, err := json.Marshal(api.FeedState{
 		Complete: e.urgent.IsComplete(), Role: string(e.call.principal.Role),
-		Sites: append([]string{}, e.call.principal.Sites...),
+		Sites:           append([]string{}, e.call.principal.Sites...),
+		IncompleteCells: e.service.hub.ListIncompleteCells(e.call.principal.Grant),
 	})
 	if err != nil || bytes.Equal(state, e.sentState) {
 		return err
@@ -147,7 +148,7 @@ func (e *eventStream) writeUrgentEvents() error {
 	}
 	flushError, phases := e.call.writer.FlushError(), e.service.phases
 	for _, delivery := range e.deliveries {
-		if alert := delivery.Event.Alert; alert != nil && alert.RaisedAt >= e.openedAt {
+		if alert := delivery.Event.Alert; alert != nil && alert.RaisedAt >= e.openedAt && delivery.Event.Import == nil {
 			phases.observeSince(phases.alertAtConsumer, alert.RaisedAt)
 		}
 	}
@@ -213,7 +214,8 @@ func (e *eventStream) namesOnlyOtherCameras(event *cluster.Event) bool {
 }
 
 func (e *eventStream) writeEvent(text []byte) error {
-	e.buffer = append(append(append(append(e.buffer[:0], "id: "...), e.sentCursor...), '\n'), text...)
+	e.buffer = append(append(e.buffer[:0], "id: "...), e.service.cursorPrefix...)
+	e.buffer = append(append(append(e.buffer, e.sentCursor...), '\n'), text...)
 	_, err := e.call.writer.Write(e.buffer)
 	return err
 }

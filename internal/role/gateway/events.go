@@ -4,10 +4,12 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 )
 
 // eventSendBufferSize bounds the events that wait in the kernel, where stale is not judged again.
@@ -19,13 +21,16 @@ var defaultEventTypes = []cluster.EventType{
 
 // feedService encodes live events and streams them to consumers.
 type feedService struct {
-	feed          *feed.Feed
-	reader        limitedReader
-	alerts        *alertService
-	authorizer    *authorizer
-	directory     *cameraDirectory
-	streams       *streamSender
-	eventSlots    *slotLimit
+	feed       *feed.Feed
+	reader     limitedReader
+	alerts     *alertService
+	authorizer *authorizer
+	directory  *cameraDirectory
+	streams    *streamSender
+	eventSlots *slotLimit
+	hub        *hub.Service
+	// cursorPrefix is empty unless this cluster is a cell.
+	cursorPrefix  string
 	phases        *phaseMetrics
 	encodedEvents eventCache
 }
@@ -64,7 +69,11 @@ func (s *feedService) streamEvents(call *request, input *streamEventsInput) erro
 				urgentFilter.Types = append(urgentFilter.Types, eventType)
 			}
 		}
-		urgent, err := s.feed.Subscribe(urgentFilter, cursor)
+		feedCursor, isOwn := strings.CutPrefix(cursor, s.cursorPrefix)
+		if cursor != "" && (!isOwn || strings.Contains(feedCursor, ".")) {
+			return newFieldProblem(location, cursor, "it is from another cluster: resume there, or omit it to start now")
+		}
+		urgent, err := s.feed.Subscribe(urgentFilter, feedCursor)
 		if errors.Is(err, feed.ErrInvalidCursor) {
 			return newFieldProblem(location, cursor, "use the id line of the last event received, or omit it to start now")
 		} else if err != nil {

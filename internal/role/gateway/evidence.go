@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/videolog"
@@ -43,12 +45,24 @@ func (s *playbackService) addEvidenceRoutes(routes *router) {
 		return s.writeEvidence(call, input, newMultipartContainer)
 	})
 	addStreamRoute(routes, route{
-		id: "get_evidence_key", method: http.MethodGet, path: "/evidence-key.pem", role: auth.RoleViewer,
+		id: "get_evidence_key", method: http.MethodGet, path: "/evidence-key.pem", role: auth.RoleViewer, servedBy: servedByHub,
 		summary: "Get the public key that verifies this cluster's manifests",
-	}, "application/x-pem-file", func(call *request, _ *noInput) error {
-		_, err := call.writer.Write(evidence.EncodePublicKey(s.env.Credentials.SigningKey.Public().(ed25519.PublicKey)))
-		return err
-	})
+	}, "application/x-pem-file", s.writeEvidenceKey)
+}
+
+type evidenceKeyInput struct {
+	Cell string `query:"cell" doc:"At a hub, get the key that this cell had at its enrollment."`
+}
+
+func (s *playbackService) writeEvidenceKey(call *request, input *evidenceKeyInput) error {
+	key := s.env.Credentials.SigningKey.Public().(ed25519.PublicKey)
+	if name := cmp.Or(input.Cell, call.getAddressedCell()); name != "" && name != s.env.Credentials.GetCellName() {
+		if key = s.proxy.hub.GetEvidenceKey(name); key == nil {
+			return hub.NewUnknownCellProblem(name)
+		}
+	}
+	_, err := call.writer.Write(evidence.EncodePublicKey(key))
+	return err
 }
 
 type evidenceInput struct {

@@ -25,6 +25,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/media"
@@ -48,6 +49,8 @@ type fixture struct {
 	*testCaptureNode
 	control    *controltest.Cluster
 	stopRecord map[string]func()
+	// authority gives the API of further gateways the identity of another cluster, unless it is nil.
+	authority *pki.Authority
 }
 
 type testCaptureNode struct {
@@ -101,7 +104,11 @@ func startTask(t testing.TB, run func(context.Context) error) (stop func()) {
 }
 
 func newFixture(t testing.TB, options ...func(*Config)) *fixture {
-	f := &fixture{control: controltest.Start(t), stopRecord: map[string]func(){}}
+	return newFixtureOf(t, nil, options...)
+}
+
+func newFixtureOf(t testing.TB, authority *pki.Authority, options ...func(*Config)) *fixture {
+	f := &fixture{authority: authority, control: controltest.Start(t), stopRecord: map[string]func(){}}
 	var recordEnvs []*node.Env
 	for _, name := range []string{"record-0", "record-1", "record-2"} {
 		env, config := f.control.NewEnv(t, name, cluster.RoleRecord), getDefaults[record.Config](t)
@@ -172,6 +179,10 @@ func (f *fixture) startGateway(t testing.TB, name string, options ...func(*Confi
 	require.NoError(t, err)
 	gateway, env := &testGateway{t: t, url: "http://" + listener.Addr().String(), partition: clusterEnv.Partition},
 		nodetest.NewEnv(t, name, cluster.RoleGateway)
+	if f.authority != nil {
+		env.Credentials, err = f.authority.IssueCredentials(name, cluster.RoleGateway)
+		require.NoError(t, err)
+	}
 	gateway.server, err = newServer(env, config, services)
 	require.NoError(t, err)
 	gateway.stop = startTask(t, func(ctx context.Context) error { return gateway.server.run(ctx, listener) })

@@ -31,6 +31,9 @@ type Config struct {
 	VideoStreamMbps   float64        `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
 	MaxVideoStreams   int            `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
 	MaxEventStreams   int            `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`
+	HubListen         string         `group:"Cells" placeholder:"HOST:PORT" help:"Address at which the hub calls this gateway of a cell. Default: the host of --listen, and its port plus 4."`
+	HubAdvertise      string         `group:"Cells" placeholder:"HOST:PORT" help:"Address at which the hub reaches --hub-listen. Default: --hub-listen."`
+	CellBacklogRate   float64        `group:"Cells" default:"200" help:"Most events a second that a hub copies from the backlogs of all cells. New alerts do not wait for it."`
 	// ReadPlaintext is off because a forged unencrypted segment would be served and signed. Turn it on while the
 	// cluster keeps video that the first release recorded with --store-plaintext. See journal/plaintext-segments.md.
 	ReadPlaintext bool `group:"Gateway" help:"Trust unencrypted segments that the first release recorded with --store-plaintext."`
@@ -38,7 +41,8 @@ type Config struct {
 
 func (c Config) checkLimits() error {
 	return cmp.Or(
-		checkPublicURL(c.PublicURL),
+		checkPublicURL(c.PublicURL), checkHubAdvertise(c.HubAdvertise),
+		checkPositive("--cell-backlog-rate", c.CellBacklogRate),
 		checkPositive("--api-write-timeout", c.APIWriteTimeout),
 		checkPositive("--api-max-connections", c.APIMaxConnections),
 		checkPositive("--max-video-streams", c.MaxVideoStreams),
@@ -46,8 +50,8 @@ func (c Config) checkLimits() error {
 	)
 }
 
-func checkPositive[T int | time.Duration](flag string, value T) error {
-	if value <= 0 {
+func checkPositive[T int | float64 | time.Duration](flag string, value T) error {
+	if isPositive := value > 0; !isPositive {
 		return fmt.Errorf("%s is %v: use a value above 0", flag, value)
 	}
 	return nil
@@ -88,5 +92,7 @@ func (s *server) run(ctx context.Context, listener net.Listener) error {
 	for _, task := range s.backgroundTasks {
 		tasks.Go(func() { task(ctx) })
 	}
+	s.env.SetReady(true)
+	context.AfterFunc(ctx, func() { s.env.SetReady(false) })
 	return serveHTTP(ctx, s.env, listener, s.router, newSlotLimit(s.env.Metrics, "connection", s.config.APIMaxConnections))
 }

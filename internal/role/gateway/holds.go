@@ -37,6 +37,7 @@ type holdService struct {
 	authorizer *authorizer
 	auditor    *auditor
 	lists      *listLimiter
+	proxy      *cellProxy
 }
 
 func (s *holdService) addRoutes(routes *router) {
@@ -235,6 +236,13 @@ type caseHoldInput struct {
 
 // createCaseHolds keeps the holds that it has made when another fails, because releasing them could lose evidence.
 func (s *holdService) createCaseHolds(call *request, input *caseHoldInput) (*jsonReply[api.Page[api.Hold]], error) {
+	var err error
+	if call.cell, err = s.authorizer.findCommonCell("body.cameras", input.Body.Cameras); err != nil {
+		return nil, err
+	} else if call.cell != "" {
+		page, _, err := repeatInCell[api.Page[api.Hold]](s.proxy, call, input.Body)
+		return &jsonReply[api.Page[api.Hold]]{Body: page}, err
+	}
 	calls, err := s.authorizer.splitCall(call, "body.cameras", input.Body.Cameras)
 	if err != nil {
 		return nil, err

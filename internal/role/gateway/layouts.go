@@ -16,7 +16,7 @@ const maxLayoutCount = 40
 
 func (s *accountService) addLayoutRoutes(routes *router) {
 	addRoute(routes, route{
-		id: "list_layouts", method: http.MethodGet, path: "/session/layouts", role: auth.RoleViewer,
+		id: "list_layouts", method: http.MethodGet, path: "/session/layouts", servedBy: servedByHub, role: auth.RoleViewer,
 		readsView: true,
 		summary:   "List the caller's saved layouts of the video wall",
 	}, func(call *request, _ *noInput) (*jsonReply[api.Page[api.Layout]], error) {
@@ -25,7 +25,7 @@ func (s *accountService) addLayoutRoutes(routes *router) {
 			func(layout auth.Layout) api.Layout { return api.Layout(layout) })
 	})
 	addRoute(routes, route{
-		id: "put_layout", method: http.MethodPut, path: "/session/layouts", role: auth.RoleViewer,
+		id: "put_layout", method: http.MethodPut, path: "/session/layouts", servedBy: servedByHub, role: auth.RoleViewer,
 		summary: "Save a layout under its name; one without cameras is deleted",
 	}, s.putLayout)
 }

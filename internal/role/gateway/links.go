@@ -21,7 +21,8 @@ const (
 func (s *playbackService) addLinkRoutes(routes *router) {
 	addRoute(routes, route{
 		id: "create_playback_link", method: http.MethodPost, path: "/cameras/{id}/playback-links", role: auth.RoleViewer,
-		servesRecordings: true, summary: "Create expiring URLs for players that cannot send a token, such as VLC and ffplay",
+		servesRecordings: true, servedBy: servedByHub,
+		summary: "Create expiring URLs for players that cannot send a token, such as VLC and ffplay",
 	}, s.createPlaybackLink)
 }
 
@@ -54,7 +55,7 @@ func (s *playbackService) createPlaybackLink(call *request, input *playbackLinkI
 		call.auditDetail = fmt.Sprintf("live, valid for %s", lifetime)
 		// The extra second covers the difference between two gateways' clocks.
 		query := signScope(clock.Interval{
-			Start: now.Add(-maxLiveAge - time.Second), End: clock.MaxTime,
+			Start: s.proxy.hub.GetCellTime(call.cell).Add(-maxLiveAge - time.Second), End: clock.MaxTime,
 		})
 		link.HLSURL, link.LiveMP4URL = cameraURL+"/live.m3u8?"+query, cameraURL+"/live.mp4?"+query
 		link.RTSPURL = s.live.buildRTSPURL(call, query)
@@ -64,20 +65,30 @@ func (s *playbackService) createPlaybackLink(call *request, input *playbackLinkI
 		return nil, newFieldProblem("body.end", fmt.Sprint(body.End),
 			"send a start and a later end, or neither for a live view")
 	}
-	interval := clock.Interval{Start: convertTime(*body.Start), End: convertTime(*body.End)}
-	interval, err := s.limitVideoToSites(call, interval)
+	played, readable, err := s.findLinkIntervals(call, body)
 	if err != nil {
 		return nil, err
 	}
-	call.auditDetail = fmt.Sprintf("%s, valid for %s", describeInterval(interval), lifetime)
-	keyframeTime, err := s.library.FindPlaylistStart(call, call.camera.ID, interval.Start, call.earliestVideoTime)
-	if err != nil {
-		return nil, err
-	}
-	query := fmt.Sprintf("?start=%s&end=%s&%s", interval.Start, interval.End,
-		signScope(clock.Interval{Start: keyframeTime, End: interval.End}))
+	call.auditDetail = fmt.Sprintf("%s, valid for %s", describeInterval(played), lifetime)
+	call.receipt.Played, call.receipt.Readable = played, readable
+	query := fmt.Sprintf("?start=%s&end=%s&%s", played.Start, played.End, signScope(readable))
 	link.HLSURL, link.MP4URL = cameraURL+"/video.m3u8"+query, cameraURL+"/video.mp4"+query
 	return replyWith(link)
+}
+
+// findLinkIntervals returns the part of the requested interval that is in the caller's sites, and the same from its
+// keyframe. A hub asks the camera's cell, and signs the link itself, so that its revocations end it.
+func (s *playbackService) findLinkIntervals(call *request, body *api.PlaybackLinkRequest) (played, readable clock.Interval,
+	err error) {
+	if call.cell != "" {
+		_, receipt, err := repeatInCell[api.PlaybackLink](s.proxy, call, body)
+		return receipt.Played, receipt.Readable, err
+	}
+	played, err = s.limitVideoToSites(call, clock.Interval{Start: convertTime(*body.Start), End: convertTime(*body.End)})
+	if readable = played; err == nil {
+		readable.Start, err = s.library.FindPlaylistStart(call, call.camera.ID, played.Start, call.earliestVideoTime)
+	}
+	return played, readable, err
 }
 
 // getOrigin returns the scheme and host by which the caller reached the gateway.

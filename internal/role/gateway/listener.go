@@ -113,13 +113,11 @@ func serveHTTP(ctx context.Context, env *node.Env, listener net.Listener, handle
 	}
 	serveError := make(chan error, 1)
 	go func() { serveError <- httpServer.Serve(listener) }()
-	env.SetReady(true)
 	var err error
 	select {
 	case err = <-serveError:
 	case <-ctx.Done():
 	}
-	env.SetReady(false)
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
 	if httpServer.Shutdown(shutdownContext) != nil {

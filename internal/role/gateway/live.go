@@ -16,6 +16,8 @@ import (
 	"github.com/faircam/faircam/internal/media/livefeed"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 	"github.com/faircam/faircam/internal/role/gateway/live"
 )
 
@@ -29,8 +31,8 @@ const (
 // liveRoute also authorizes and audits the streams of the WebSocket and of RTSP.
 var liveRoute = route{
 	id: "view_live_stream", method: http.MethodGet, path: "/cameras/{id}/live.mp4", role: auth.RoleViewer,
-	acceptsLink: true,
-	auditsView:  true, summary: "Stream live video as fragmented MP4, frame by frame",
+	acceptsLink: true, servedBy: servedByHub,
+	auditsView: true, summary: "Stream live video as fragmented MP4, frame by frame",
 }
 
 // liveService serves live video over HTTP, WebSocket and RTSP.
@@ -38,6 +40,8 @@ type liveService struct {
 	env          *node.Env
 	config       Config
 	control      *controlclient.Client
+	directory    *cameraDirectory
+	hub          *hub.Service
 	relays       *live.Relays
 	authorizer   *authorizer
 	auditor      *auditor
@@ -47,21 +51,34 @@ type liveService struct {
 	rtspAddress url.URL
 }
 
-// newLiveRelays returns the relays that read each live stream from its camera's owner.
-func newLiveRelays(env *node.Env, control *controlclient.Client) *live.Relays {
-	return live.NewRelays(env.Client, func(cameraID string) string {
+// newLiveRelays returns the relays that read each live stream from its camera's owner, or from its cell.
+func newLiveRelays(env *node.Env, control *controlclient.Client, cells *hub.Service) *live.Relays {
+	receiveFromOwner := live.ReceiveFromOwner(env.Client, func(cameraID string) string {
 		camera, _ := control.GetCamera(cameraID)
 		owner, _ := control.GetNode(camera.Owner)
 		return owner.Address
+	})
+	return live.NewRelays(func(ctx context.Context, stream captureapi.LiveStream, handle func(media.Frame),
+		observeOmission func()) error {
+		if cells.FindCell(stream.Camera) != "" {
+			return cells.ReceiveLive(ctx, stream, handle)
+		}
+		return receiveFromOwner(ctx, stream, handle, observeOmission)
 	})
 }
 
 func (s *liveService) addRoutes(routes *router) {
 	addStreamRoute(routes, liveRoute, "video/mp4", s.writeLiveVideo)
 	addStreamRoute(routes, route{
-		id: "open_live_socket", method: http.MethodGet, path: "/live", role: auth.RoleViewer,
+		id: "open_live_socket", method: http.MethodGet, path: "/live", role: auth.RoleViewer, servedBy: servedByHub,
 		summary: "Receive up to 64 live streams over one WebSocket",
 	}, "application/octet-stream", s.serveLiveSocket)
+	if s.env.Credentials.GetCellName() != "" {
+		addStreamRoute(routes, route{
+			id: "relay_live_stream", method: http.MethodGet, path: cameraPathPrefix + federation.LiveFramesSuffix,
+			role: auth.RoleViewer, auditsView: true, isHidden: true,
+		}, "application/octet-stream", s.writeLiveFrames)
+	}
 }
 
 // liveViewer is one authorized view of a live stream.
@@ -82,14 +99,21 @@ func (s *liveService) openLiveViewer(call *request, streamName string, wakeup ch
 	if err := viewer.checkAccess(); err != nil {
 		return nil, err
 	}
-	if err := call.checkLinkScope(clock.Interval{Start: s.env.Clock.Now(), End: clock.MaxTime}); err != nil {
+	if call.cell != "" {
+		if err := s.hub.CheckReachable(call.cell); err != nil {
+			return nil, err
+		}
+	}
+	if err := call.checkLinkScope(clock.Interval{Start: s.hub.GetCellTime(call.cell), End: clock.MaxTime}); err != nil {
 		return nil, err
 	}
 	periods, err := call.listReadablePeriods(clock.Interval{Start: clock.MaxTime - 1, End: clock.MaxTime})
 	if err != nil {
 		return nil, err
 	}
-	if periods[len(periods)-1].Start > call.camera.AdmittedAt {
+	if len(periods) == 0 {
+		return nil, newFormerSourceProblem(call.camera.ID)
+	} else if periods[len(periods)-1].Start > call.camera.AdmittedAt {
 		viewer.earliestStart = periods[len(periods)-1].Start
 	}
 	viewer.isSub = streamName == substreamName && call.camera.Spec.SubURL != ""
@@ -117,7 +141,7 @@ func (v *liveViewer) checkAccess() error {
 	if time.Since(v.checkedAt) < principalRefreshInterval {
 		return nil
 	}
-	camera, found := v.service.control.GetCamera(v.call.camera.ID)
+	camera, found := v.service.directory.getCamera(v.call.camera.ID)
 	if !found || camera.RemovedAt != 0 {
 		return newProblem(http.StatusNotFound, "camera %q has been removed, so it has no live video", v.call.camera.ID)
 	}
@@ -198,6 +222,18 @@ func (s *liveService) writeLiveVideo(call *request, input *liveVideoInput) error
 			return mp4mux.WriteFragment(output, mp4mux.Fragment{
 				Sequence: fragmentCount, Origin: first.Time, End: frame.Time.Add(liveFrameDuration), Frames: []media.Frame{frame},
 			})
+		})
+	})
+}
+
+// writeLiveFrames serves the relay of a hub's gateway.
+func (s *liveService) writeLiveFrames(call *request, input *liveVideoInput) error {
+	return s.streams.streamVideo(call, clock.Interval{}, func(output *bulkWriter) error {
+		var sent *media.Parameters
+		return s.sendFrames(call, call, input.Stream, func(frame media.Frame) (err error) {
+			_, err = output.Write(federation.EncodeLiveFrame(frame, sent))
+			sent = frame.Parameters
+			return err
 		})
 	})
 }

@@ -54,7 +54,7 @@ func (m *phaseMetrics) observeAlerts(ctx context.Context, source *feed.Feed) {
 				err = ctx.Err()
 			}
 			for _, delivery := range deliveries {
-				if alert := delivery.Event.Alert; alert != nil && alert.RaisedAt != 0 {
+				if alert := delivery.Event.Alert; alert != nil && alert.RaisedAt != 0 && delivery.Event.Import == nil {
 					m.alertAnalysis.Observe(max(0, alert.RaisedAt.Sub(delivery.Event.Time).Seconds()))
 					m.observeSince(m.alertDelivery, alert.RaisedAt)
 				}

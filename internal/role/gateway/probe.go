@@ -26,7 +26,7 @@ func (s *cameraService) addProbeRoutes(routes *router) {
 		summary: "Connect to a camera's streams from a capture node, and say why they do not work",
 	}, func(call *request, _ *CameraPath) (*probeReply, error) { return s.probeStreams(call, call.camera.Spec) })
 	addRoute(routes, route{
-		id: "probe_spec", method: http.MethodPost, path: "/probe", role: auth.RoleAdmin, timeout: probeTimeout,
+		id: "probe_spec", method: http.MethodPost, path: "/probe", role: auth.RoleAdmin, servedBy: servedByQueriedCell, timeout: probeTimeout,
 		summary: "Probe the streams of a declaration that is not saved",
 	}, s.probeSpec)
 }

@@ -23,10 +23,9 @@ import (
 )
 
 const (
-	retryUnavailableSeconds = 1
-	retryRefusedSeconds     = 60
-	maxReportedFieldErrors  = 20
-	maxReportedValueLength  = 100
+	retryRefusedSeconds    = 60
+	maxReportedFieldErrors = 20
+	maxReportedValueLength = 100
 )
 
 // secretLocation matches the inputs whose values may hold a credential. "body" is the whole body.
@@ -97,13 +96,8 @@ func convertValidationError(cause error) api.FieldError {
 }
 
 func newProblem(status int, format string, arguments ...any) *api.Problem {
-	problem := &api.Problem{
-		Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: fmt.Sprintf(format, arguments...),
-	}
-	switch status {
-	case http.StatusServiceUnavailable:
-		problem.RetryAfterSeconds = retryUnavailableSeconds
-	case http.StatusTooManyRequests:
+	problem := api.NewProblem(status, format, arguments...)
+	if status == http.StatusTooManyRequests {
 		problem.RetryAfterSeconds = int(auth.ThrottleWindow.Seconds())
 	}
 	return problem

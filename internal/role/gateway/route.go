@@ -17,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
 const (
@@ -51,6 +52,12 @@ type route struct {
 	acceptsLink bool
 	// auditsView logs a GET. The other methods are always logged.
 	auditsView bool
+	// servedBy says which cluster answers at a hub.
+	servedBy servingCluster
+	// isHidden omits the route from the OpenAPI document.
+	isHidden bool
+	// contentType is that of a stream route's body.
+	contentType string
 	// validatesBody leaves the validation of the body to the handler.
 	validatesBody bool
 	status        int           // default 200, or 204 without a body
@@ -69,6 +76,12 @@ type request struct {
 	publicURL string
 	// camera is the camera that the path names. Its ID is empty when there is none.
 	camera cluster.Camera
+	// cell is the hub's cell that has what the call reads or changes, or empty.
+	cell string
+	// forwardedGrant is the access with which a hub has forwarded the call, all of which it needs until the call ends.
+	forwardedGrant *auth.Grant
+	// receipt is what a cell tells the hub about a forwarded call.
+	receipt federation.Receipt
 	// recordedSite is the site of the recording or alert that the call reads, if it reads one.
 	recordedSite *string
 	// touchedSites has the site of every recording that the call reads, each of which it needs until it ends.
@@ -133,6 +146,7 @@ func addRoute[Input, Output any](r *router, declaration route, handle func(*requ
 // first byte becomes a problem. A later one aborts the connection, so that a truncated body never
 // looks complete.
 func addStreamRoute[Input any](r *router, declaration route, contentType string, handle func(*request, *Input) error) {
+	declaration.contentType = contentType
 	operation := r.buildOperation(&declaration)
 	operation.Responses = map[string]*huma.Response{
 		"200": {Description: "OK", Content: map[string]*huma.MediaType{contentType: {}}},
@@ -141,18 +155,22 @@ func addStreamRoute[Input any](r *router, declaration route, contentType string,
 		call := ctx.Value(requestKey{}).(*request)
 		return &huma.StreamResponse{Body: func(huma.Context) {
 			call.writer.Header().Set("Content-Type", contentType)
-			err := handle(call, input)
-			if err == nil {
-				return
-			}
-			problem := r.reportError(call, err)
-			if call.writer.status != 0 {
-				_ = call.writer.FlushError()
-				panic(http.ErrAbortHandler)
-			}
-			writeProblem(call.writer, problem)
+			r.finishStream(call, handle(call, input))
 		}}, nil
 	})
+}
+
+// finishStream takes the result of a handler that writes its own reply.
+func (r *router) finishStream(call *request, err error) {
+	if err == nil {
+		return
+	}
+	problem := r.reportError(call, err)
+	if call.writer.status != 0 {
+		_ = call.writer.FlushError()
+		panic(http.ErrAbortHandler)
+	}
+	writeProblem(call.writer, problem)
 }
 
 func (r *router) buildOperation(declaration *route) huma.Operation {
@@ -163,7 +181,7 @@ func (r *router) buildOperation(declaration *route) huma.Operation {
 		OperationID: declaration.id, Method: declaration.method, Path: declaration.path, Summary: declaration.summary,
 		Tags:          []string{strings.Split(declaration.path, "/")[1]},
 		DefaultStatus: declaration.status, MaxBodyBytes: declaration.maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
-		SkipValidateBody: declaration.validatesBody,
+		SkipValidateBody: declaration.validatesBody, Hidden: declaration.isHidden,
 		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
 			r.serveRoute(declaration, ctx, next)
 		}},
@@ -188,6 +206,10 @@ func (r *router) serveRoute(declaration *route, ctx huma.Context, next func(huma
 	startTime := time.Now()
 	call.writer.beforeHeader = func(status int) {
 		r.auditor.recordCall(call, status)
+		if call.principal.IsForwarded() {
+			call.receipt.Site, call.receipt.Detail = call.getSite(), fmt.Sprintf("%.*s", maxAuditDetailRunes, call.auditDetail)
+			federation.SetHeader(writer.Header(), federation.ReceiptHeader, call.receipt)
+		}
 		r.responseSeconds.WithLabelValues(declaration.id, strconv.Itoa(status)).Observe(time.Since(startTime).Seconds())
 	}
 	if declaration.acceptsLink && httpRequest.URL.Query().Has(signatureParameter) {
@@ -200,6 +222,10 @@ func (r *router) serveRoute(declaration *route, ctx huma.Context, next func(huma
 			writeProblem(call.writer, convertError(err))
 			return
 		}
+	}
+	if call.isServedByCell() {
+		r.finishStream(call, r.proxy.forwardCall(call))
+		return
 	}
 	defer r.lists.releaseLists(call)
 	r.bodySlots.runInSlot(call, func() { next(huma.WithValue(ctx, requestKey{}, call)) })

@@ -29,6 +29,7 @@ type router struct {
 	authorizer *authorizer
 	auditor    *auditor
 	lists      *listLimiter
+	proxy      *cellProxy
 
 	mux              *http.ServeMux
 	api              huma.API
@@ -40,9 +41,10 @@ type router struct {
 }
 
 // newRouter returns a router that serves the console and the monitoring routes.
-func newRouter(env *node.Env, config Config, authorizer *authorizer, auditor *auditor, lists *listLimiter) *router {
+func newRouter(env *node.Env, config Config, authorizer *authorizer, auditor *auditor, lists *listLimiter,
+	proxy *cellProxy) *router {
 	r := &router{
-		env: env, config: config, authorizer: authorizer, auditor: auditor, lists: lists,
+		env: env, config: config, authorizer: authorizer, auditor: auditor, lists: lists, proxy: proxy,
 		mux: http.NewServeMux(), crossOrigin: http.NewCrossOriginProtection(),
 		requestSlots: newSlotLimit(env.Metrics, "request", config.APIMaxConnections), bodySlots: newBodySlots(),
 		responseSeconds: promauto.With(env.Metrics).NewHistogramVec(prometheus.HistogramOpts{
@@ -52,6 +54,7 @@ func newRouter(env *node.Env, config Config, authorizer *authorizer, auditor *au
 	}
 	r.api = humago.NewWithPrefix(r.mux, api.BasePath, newAPIConfig())
 	r.mux.HandleFunc("/api/", r.serveUnknownRoute)
+	r.mux.HandleFunc("/cells/{cell}"+api.BasePath+"/", r.serveAddressedCall)
 	r.mux.Handle("/", web.NewHandler())
 	r.addMonitoringRoutes()
 	return r

@@ -2,14 +2,19 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation"
+	"github.com/faircam/faircam/internal/role/gateway/federation/cell"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/output"
 	"github.com/faircam/faircam/internal/role/gateway/video"
@@ -35,6 +40,8 @@ type server struct {
 	streams     *streamSender
 	eventReader *eventReader
 	router      *router
+	hub         *hub.Service
+	proxy       *cellProxy
 
 	alerts    *alertService
 	eventFeed *feedService
@@ -55,6 +62,9 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 	s.buildRecordings()
 	s.buildAdministration()
 	s.buildAnnouncer()
+	if err := s.buildCells(); err != nil {
+		return nil, err
+	}
 	serveRTSP, err := s.live.openRTSPListener()
 	s.backgroundTasks = append(s.backgroundTasks, serveRTSP)
 	return s, err
@@ -70,14 +80,17 @@ func (s *server) buildRouter() (err error) {
 		return err
 	}
 	s.cameras = monitor.NewCameras(s.control, env.Clock, env.Client)
-	s.directory = &cameraDirectory{control: s.control, cameras: s.cameras}
+	s.hub = hub.NewService(hub.Options{
+		Env: env, Control: s.control, Feed: s.feed, Publisher: s.publisher, BacklogRate: s.config.CellBacklogRate,
+	})
+	s.directory = &cameraDirectory{control: s.control, cameras: s.cameras, hub: s.hub, cellName: env.Credentials.GetCellName()}
 	s.view = &viewGuard{
 		control: s.control, viewCheck: s.viewCheck,
 		viewSyncLimiter: rate.NewLimiter(maxViewSyncsPerSecond, maxViewSyncsPerSecond),
 	}
 	s.authorizer = &authorizer{
 		auth: s.auth, cookieName: s.auth.GetCookieName(), control: s.control, events: s.events, view: s.view,
-		viewCheck: s.viewCheck, directory: s.directory,
+		viewCheck: s.viewCheck, directory: s.directory, hub: s.hub,
 	}
 	s.auditor = newAuditor(env, s.publisher)
 	s.lists = &listLimiter{
@@ -92,7 +105,8 @@ func (s *server) buildRouter() (err error) {
 		env: env, control: s.control, events: s.events, feed: s.feed, authorizer: s.authorizer, directory: s.directory,
 		lists: s.lists,
 	}
-	s.router = newRouter(env, s.config, s.authorizer, s.auditor, s.lists)
+	s.proxy = &cellProxy{hub: s.hub, streams: s.streams}
+	s.router = newRouter(env, s.config, s.authorizer, s.auditor, s.lists, s.proxy)
 	s.backgroundTasks = append(s.backgroundTasks, s.viewCheck.Run)
 	return nil
 }
@@ -101,12 +115,15 @@ func (s *server) buildRouter() (err error) {
 func (s *server) buildAlerts() {
 	s.alerts = &alertService{
 		env: s.env, control: s.control, feed: s.feed, publisher: s.publisher, alertCache: newAlertCache(s.events, s.env.Clock),
-		directory: s.directory, eventReader: s.eventReader, streams: s.streams,
+		directory: s.directory, eventReader: s.eventReader, streams: s.streams, proxy: s.proxy,
 	}
 	s.alerts.addRoutes(s.router)
 	s.eventFeed = &feedService{
 		feed: s.feed, reader: s.reader, alerts: s.alerts, authorizer: s.authorizer, directory: s.directory, streams: s.streams,
-		eventSlots: newSlotLimit(s.env.Metrics, "event", s.config.MaxEventStreams), phases: newPhaseMetrics(s.env),
+		eventSlots: newSlotLimit(s.env.Metrics, "event", s.config.MaxEventStreams), phases: newPhaseMetrics(s.env), hub: s.hub,
+	}
+	if s.directory.cellName != "" {
+		s.eventFeed.cursorPrefix = federation.GetCursorPrefix(s.env.Credentials.RootCertificate)
 	}
 	s.backgroundTasks = append(s.backgroundTasks, func(ctx context.Context) { s.eventFeed.phases.observeAlerts(ctx, s.feed) })
 	s.eventFeed.addRoutes(s.router)
@@ -125,7 +142,8 @@ func (s *server) buildRecordings() {
 		recordings: s.recordings, alerts: s.alerts,
 	}).addRoutes(s.router)
 	s.live = &liveService{
-		env: s.env, config: s.config, control: s.control, relays: newLiveRelays(s.env, s.control), authorizer: s.authorizer,
+		env: s.env, config: s.config, control: s.control, relays: newLiveRelays(s.env, s.control, s.hub),
+		directory: s.directory, hub: s.hub, authorizer: s.authorizer,
 		auditor: s.auditor, streams: s.streams, requestSlots: s.router.requestSlots,
 	}
 	s.live.addRoutes(s.router)
@@ -133,13 +151,13 @@ func (s *server) buildRecordings() {
 	playback := &playbackService{
 		env: s.env, control: s.control, reader: s.reader, library: library, auth: s.auth, authorizer: s.authorizer,
 		auditor: s.auditor, streams: s.streams, eventReader: s.eventReader, recordings: s.recordings, alerts: s.alerts,
-		live: s.live, servedVersions: servedVersions,
+		live: s.live, servedVersions: servedVersions, proxy: s.proxy,
 	}
 	playback.addRoutes(s.router)
 	playback.addArchiveRoutes(s.router)
 	(&holdService{
 		env: s.env, control: s.control, reader: s.reader, cameras: s.cameras, authorizer: s.authorizer, auditor: s.auditor,
-		lists: s.lists,
+		lists: s.lists, proxy: s.proxy,
 	}).addRoutes(s.router)
 }
 
@@ -150,7 +168,7 @@ func (s *server) buildAdministration() {
 	s.cameraAdmin = &cameraService{
 		env: s.env, control: s.control, reader: s.reader, cameras: s.cameras, auth: s.auth, authorizer: s.authorizer,
 		auditor: s.auditor, viewCheck: s.viewCheck, directory: s.directory, lists: s.lists,
-		schemas: s.router.api.OpenAPI().Components.Schemas,
+		schemas: s.router.api.OpenAPI().Components.Schemas, proxy: s.proxy,
 	}
 	s.cameraAdmin.addRoutes(s.router)
 	(&clusterService{
@@ -176,4 +194,32 @@ func (s *server) buildAnnouncer() {
 		gaps: newOwnerlessGapAnnouncer(s.recordings, s.publisher),
 	}
 	s.backgroundTasks = append(s.backgroundTasks, events.auditRetentionFlags, events.announceUnrecorded)
+}
+
+// buildCells builds the links of a hub and, in a cell, the service that its hub calls.
+func (s *server) buildCells() error {
+	routes := &cellService{control: s.control, hub: s.hub}
+	routes.addRoutes(s.router)
+	s.monitor.SetCellProblemSource(s.hub.ListProblems)
+	s.backgroundTasks = append(s.backgroundTasks, s.hub.Run)
+	if s.directory.cellName == "" {
+		return nil
+	}
+	listener, address, err := openHubListener(s.env, s.config)
+	if err != nil {
+		return err
+	}
+	routes.ownCell = cell.NewService(cell.Options{
+		Env: s.env, Control: s.control, Feed: s.feed, Publisher: s.publisher, Address: address, ListCameras: s.cameras.List,
+		ListProblems: func() []api.Health { return s.monitor.GetStatus().Problems }, GetOrigin: s.directory.getEventOrigin,
+		ServeAPI:   s.router.serveForwardedCall,
+		WriteError: func(writer http.ResponseWriter, err error) { writeProblem(writer, convertError(err)) },
+	})
+	slots := newSlotLimit(s.env.Metrics, "hub_connection", s.config.APIMaxConnections)
+	s.backgroundTasks = append(s.backgroundTasks, routes.ownCell.Run, func(ctx context.Context) {
+		if err := serveHTTP(ctx, s.env, listener, routes.ownCell, slots); err != nil {
+			s.env.Logger.Error("the hub's listener has failed: restart this gateway", "error", err)
+		}
+	})
+	return nil
 }

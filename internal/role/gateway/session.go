@@ -33,19 +33,19 @@ func (s *accountService) addRoutes(routes *router) {
 
 func (s *accountService) addSessionRoutes(routes *router) {
 	addRoute(routes, route{
-		id: "sign_in", method: http.MethodPost, path: "/session", public: true, maxBodyBytes: 16 << 10,
+		id: "sign_in", method: http.MethodPost, path: "/session", servedBy: servedByHub, public: true, maxBodyBytes: 16 << 10,
 		summary: "Sign in with a password or a token, and set the session cookie",
 	}, s.signIn)
 	addRoute(routes, route{
-		id: "get_session", method: http.MethodGet, path: "/session", role: auth.RoleViewer,
+		id: "get_session", method: http.MethodGet, path: "/session", servedBy: servedByHub, role: auth.RoleViewer,
 		summary: "Describe the caller, and renew the session cookie if there is one",
 	}, s.getSession)
 	addRoute(routes, route{
-		id: "sign_out", method: http.MethodDelete, path: "/session", role: auth.RoleViewer,
+		id: "sign_out", method: http.MethodDelete, path: "/session", servedBy: servedByHub, role: auth.RoleViewer,
 		summary: "End the caller's session on every gateway",
 	}, s.signOut)
 	addRoute(routes, route{
-		id: "change_password", method: http.MethodPut, path: "/session/password", role: auth.RoleViewer,
+		id: "change_password", method: http.MethodPut, path: "/session/password", servedBy: servedByHub, role: auth.RoleViewer,
 		summary: "Change the caller's own password, which ends the user's other sessions",
 	}, s.changePassword)
 }

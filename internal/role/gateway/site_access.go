@@ -59,14 +59,18 @@ func (r *request) listReadablePeriods(interval clock.Interval) (readable []clock
 	for _, period := range r.listPermittedPeriods() {
 		end := r.camera.FindFormerSourceEnd(period.Start, func(site string) bool { return !r.principal.HasSite(site) })
 		if end == clock.MaxTime && period.Overlaps(interval) {
-			return nil, newProblem(http.StatusServiceUnavailable, "camera %q has changed its site and its main_url, and its "+
-				"capture node has not confirmed that it has stopped recording the former device: retry", r.camera.ID)
+			return nil, newFormerSourceProblem(r.camera.ID)
 		}
 		if period.Start = max(period.Start, end); period.Start < period.End {
 			readable = append(readable, period)
 		}
 	}
 	return readable, nil
+}
+
+func newFormerSourceProblem(cameraID string) error {
+	return newProblem(http.StatusServiceUnavailable, "camera %q has changed its site and its main_url, and its "+
+		"capture node has not confirmed that it has stopped recording the former device: retry", cameraID)
 }
 
 // limitToSites returns the part of interval that the call's camera recorded in the caller's sites, and the permitted

@@ -70,8 +70,12 @@ func (n *cameraNames) indexCameras() {
 func (d *cameraDirectory) checkGrantSites(sites []string) error {
 	names := cameraNames{cameras: d.cameras.List()}
 	names.indexCameras()
+	cellSites := d.hub.ListSites()
+	for _, site := range cellSites {
+		_ = names.sites.checkName("", site) // of two spellings, the first stays
+	}
 	isKnown := func(site string) bool {
-		return slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {
+		return slices.Contains(cellSites, site) || slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {
 			return camera.Spec.Site == site ||
 				slices.ContainsFunc(camera.SiteHistory, func(former cluster.FormerSite) bool { return former.Site == site })
 		})

@@ -46,6 +46,7 @@ func (s *clusterService) addStatusRoutes(routes *router) {
 
 func (s *clusterService) getStatus(call *request, _ *noInput) (*jsonReply[api.Status], error) {
 	status := s.monitor.GetStatus()
+	status.Cell = s.directory.cellName
 	status.Gateway, status.Time = s.env.Config.Name, s.env.Clock.Now().Std()
 	monitor.AddCoverage(&status, s.cameras.GetCoverage(call.principal.HasSite))
 	return replyWith(status)

@@ -46,6 +46,7 @@ type playbackService struct {
 	recordings     *recordingIndex
 	alerts         *alertService
 	live           *liveService
+	proxy          *cellProxy
 	servedVersions *lru.Cache[versionKey, string] // ETags of video.mp4
 }
 

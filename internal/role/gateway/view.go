@@ -91,7 +91,7 @@ func computeViewDigest(control *controlclient.Client) string {
 	for _, camera := range control.ListCameras() {
 		writeCameraRevisions(digest, camera)
 	}
-	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds, []string{controlclient.SiteTimeZoneKind}) {
+	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds, []string{controlclient.SiteTimeZoneKind, controlclient.CellKind}) {
 		for _, document := range control.ListDocuments(kind) {
 			_, _ = fmt.Fprintln(digest, kind, document.Key, document.Revision)
 		}

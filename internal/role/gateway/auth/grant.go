@@ -6,6 +6,7 @@ package auth
 import (
 	"errors"
 	"slices"
+	"strings"
 )
 
 // Role is a level of access. Each role includes the ones before it.
@@ -85,6 +86,17 @@ type Principal struct {
 	// expiresAt is that of the cookie or link, in Unix milliseconds. It is zero for other credentials.
 	expiresAt int64
 }
+
+// forwardedNamePrefix starts no other principal's name, since a user name has no colon.
+const forwardedNamePrefix = "hub:"
+
+// NewForwardedPrincipal returns a caller that a cell's hub has authenticated. It depends on no user of the cell.
+func NewForwardedPrincipal(name string, grant Grant) Principal {
+	return Principal{Name: forwardedNamePrefix + name, Grant: grant}
+}
+
+// IsForwarded reports whether the principal is from NewForwardedPrincipal.
+func (p Principal) IsForwarded() bool { return strings.HasPrefix(p.Name, forwardedNamePrefix) }
 
 // GetTokenID returns the ID of the API token behind the principal, or "" for a password sign-in.
 func (p Principal) GetTokenID() string { return p.subject.TokenID }

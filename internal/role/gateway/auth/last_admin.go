@@ -9,7 +9,8 @@ import "fmt"
 // The remaining admin is the caller, unless the change affects the caller. Then it is another user with a password.
 func (s *Service) guardRemainingAdmin(caller Principal, userName, tokenID string) ([]Version, error) {
 	affectsUser := userName != "" && caller.Owner == userName
-	if !affectsUser && (tokenID == "" || caller.GetTokenID() != tokenID) {
+	// A cell must keep an admin of its own, for the time in which it is cut off.
+	if !affectsUser && !caller.IsForwarded() && (tokenID == "" || caller.GetTokenID() != tokenID) {
 		guards := []Version{s.getVersion(userKind, caller.Owner), s.getTokenVersion(caller.GetTokenID())}
 		if current, err := s.Refresh(caller); err != nil || !current.isClusterAdmin() {
 			return nil, fmt.Errorf("%w: %s has just lost the admin role", ErrLastAdmin, caller.Name)
@@ -22,7 +23,7 @@ func (s *Service) guardRemainingAdmin(caller Principal, userName, tokenID string
 		}
 	}
 	// Programs that hold tokens usually have the bootstrap token too. A person who signs in may never have seen it.
-	if version := s.getTokenVersion(BootstrapTokenID); !affectsUser && version.Revision == 0 {
+	if version := s.getTokenVersion(BootstrapTokenID); !affectsUser && tokenID != BootstrapTokenID && version.Revision == 0 {
 		return []Version{version}, nil
 	}
 	return nil, fmt.Errorf("%w: first give another user a password and the admin role on all sites", ErrLastAdmin)

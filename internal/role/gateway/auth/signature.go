@@ -58,6 +58,9 @@ func (s *Service) AuthenticateLink(signature string) (Principal, LinkScope, erro
 // Refresh returns the current access of an earlier principal. Long responses call it periodically,
 // so that they end when their credential is revoked or expires.
 func (s *Service) Refresh(principal Principal) (Principal, error) {
+	if principal.IsForwarded() { // The hub ends the call.
+		return principal, nil
+	}
 	if principal.expiresAt != 0 && s.now().UnixMilli() >= principal.expiresAt {
 		return Principal{}, fmt.Errorf("%w: the link or the session cookie has expired", ErrUnauthenticated)
 	}

@@ -47,7 +47,8 @@ type Token struct {
 // GetOwner returns the user with whom the token ends, and whose current access it never exceeds. It is empty for a
 // token that descends from the bootstrap token and has no User.
 func (t Token) GetOwner() string {
-	if owner := cmp.Or(t.User, t.Owner); owner != "" || strings.HasPrefix(t.CreatedBy, tokenNamePrefix) {
+	if owner := cmp.Or(t.User, t.Owner); owner != "" || strings.HasPrefix(t.CreatedBy, tokenNamePrefix) ||
+		strings.HasPrefix(t.CreatedBy, forwardedNamePrefix) {
 		return owner
 	}
 	return t.CreatedBy // A token of an earlier release has no Owner.

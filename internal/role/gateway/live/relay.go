@@ -17,10 +17,13 @@ import (
 // ownerCheckInterval is how often a relay looks for a new owner, and retries a failed connection.
 const ownerCheckInterval = 100 * time.Millisecond
 
+// ReceiveFunction calls handle with each frame of one connection to a stream's source, until ctx ends or that fails. It
+// calls observeOmission while the camera sends frames that the source omits.
+type ReceiveFunction func(ctx context.Context, stream captureapi.LiveStream, handle func(media.Frame), observeOmission func()) error
+
 // Relays holds the streams that have viewers. It is safe for concurrent use.
 type Relays struct {
-	client          *rpc.Client
-	getOwnerAddress func(camera string) string
+	receive ReceiveFunction
 
 	mutex  sync.Mutex
 	relays map[captureapi.LiveStream]*relay
@@ -31,9 +34,27 @@ type relay struct {
 	stop context.CancelFunc
 }
 
-// NewRelays takes a function that returns the address of a camera's owner, or "".
-func NewRelays(client *rpc.Client, getOwnerAddress func(camera string) string) *Relays {
-	return &Relays{client: client, getOwnerAddress: getOwnerAddress, relays: map[captureapi.LiveStream]*relay{}}
+// NewRelays returns relays that call receive again whenever it returns.
+func NewRelays(receive ReceiveFunction) *Relays {
+	return &Relays{receive: receive, relays: map[captureapi.LiveStream]*relay{}}
+}
+
+// ReceiveFromOwner reads from a camera's owner, until that changes. getOwnerAddress returns "" if there is none.
+func ReceiveFromOwner(client *rpc.Client, getOwnerAddress func(camera string) string) ReceiveFunction {
+	return func(ctx context.Context, stream captureapi.LiveStream, handle func(media.Frame), observeOmission func()) error {
+		address := getOwnerAddress(stream.Camera)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			for concurrency.Sleep(ctx, ownerCheckInterval) {
+				if getOwnerAddress(stream.Camera) != address {
+					return
+				}
+			}
+		}()
+		return captureapi.ReceiveLive(ctx, client, address, stream, handle, observeOmission)
+	}
 }
 
 // OpenViewer returns a viewer of stream, whose frames have increasing times, and the function that closes it.
@@ -65,18 +86,8 @@ func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, fee
 	var splice splicer
 	for isRunning := true; isRunning; isRunning = concurrency.Sleep(ctx, ownerCheckInterval) {
 		splice.startConnection()
-		address := r.getOwnerAddress(stream.Camera)
-		ownerContext, cancel := context.WithCancel(ctx)
-		go func() {
-			defer cancel()
-			for concurrency.Sleep(ownerContext, ownerCheckInterval) {
-				if r.getOwnerAddress(stream.Camera) != address {
-					return
-				}
-			}
-		}()
 		// Viewers notice a failure as silence.
-		_ = captureapi.ReceiveLive(ownerContext, r.client, address, stream, func(frame media.Frame) {
+		_ = r.receive(ctx, stream, func(frame media.Frame) {
 			isAccepted, followsGap := splice.acceptFrame(&frame)
 			if followsGap {
 				feed.MarkGap()
@@ -87,6 +98,5 @@ func (r *Relays) runRelay(ctx context.Context, stream captureapi.LiveStream, fee
 				feed.ObserveOmission()
 			}
 		}, feed.ObserveOmission)
-		cancel()
 	}
 }

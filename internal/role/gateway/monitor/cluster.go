@@ -37,10 +37,11 @@ type Control interface {
 // Cluster polls the control leader, keeps a history and reports problems as they begin and end. It
 // is safe for concurrent use.
 type Cluster struct {
-	control        Control
-	clock          *clock.Clock
-	onHealth       func(api.Health)
-	warningSources []func() []controlclient.Warning
+	control          Control
+	clock            *clock.Clock
+	onHealth         func(api.Health)
+	warningSources   []func() []controlclient.Warning
+	listCellProblems func() []api.Health
 	// refreshMutex orders refreshes, so that an older reply never replaces a newer one.
 	refreshMutex sync.Mutex
 
@@ -58,6 +59,11 @@ func NewCluster(control Control, clusterClock *clock.Clock, onHealth func(api.He
 // AddWarningSource adds conditions that this gateway knows itself. Call it before the first refresh.
 func (c *Cluster) AddWarningSource(listWarnings func() []controlclient.Warning) {
 	c.warningSources = append(c.warningSources, listWarnings)
+}
+
+// SetCellProblemSource adds the problems of a hub's cells. Call it before the first refresh.
+func (c *Cluster) SetCellProblemSource(listProblems func() []api.Health) {
+	c.listCellProblems = listProblems
 }
 
 // Run refreshes the status periodically until ctx ends.
@@ -99,6 +105,9 @@ func (c *Cluster) Refresh(ctx context.Context) {
 	defer c.mutex.Unlock()
 	if err != nil { // no report says that the earlier problems have ended
 		status.Problems = mergeProblems(c.status.Problems, status.Problems)
+	}
+	if c.listCellProblems != nil {
+		replaceCellProblems(&status, c.listCellProblems())
 	}
 	for _, change := range reconcileProblems(c.status.Problems, status.Problems, status.Time) {
 		c.onHealth(change)

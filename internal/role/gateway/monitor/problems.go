@@ -15,7 +15,11 @@ import (
 const maxFailoverDuration = 6 * time.Second
 
 type problemKey struct {
-	kind, node string
+	cell, kind, node string
+}
+
+func getProblemKey(problem api.Health) problemKey {
+	return problemKey{problem.Cell, problem.Kind, problem.Node}
 }
 
 // noticeKinds describe how the cluster is built, not something that has failed.
@@ -32,7 +36,7 @@ var criticalKinds = []string{"video_lost"}
 func listProblems(warnings []controlclient.Warning, status api.Status) []api.Health {
 	problems, indexes := []api.Health{}, map[problemKey]int{}
 	addProblem := func(kind, node, message string) {
-		problem := findOrAppend(&problems, indexes, problemKey{kind, node}, api.Health{
+		problem := findOrAppend(&problems, indexes, problemKey{kind: kind, node: node}, api.Health{
 			Time: status.Time, Kind: kind, Node: node, Notice: slices.Contains(noticeKinds, kind),
 			Critical: slices.Contains(criticalKinds, kind),
 		})
@@ -55,11 +59,20 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 	return problems
 }
 
+// replaceCellProblems makes current the problems of cells in status. They are known without a leader.
+func replaceCellProblems(status *api.Status, current []api.Health) {
+	for index := range current {
+		current[index].Time = status.Time
+	}
+	own := slices.DeleteFunc(status.Problems, func(problem api.Health) bool { return problem.Cell != "" })
+	status.Problems, status.Healthy = mergeProblems(own, current), status.Healthy && len(current) == 0
+}
+
 // mergeProblems returns a new list with the first problem of each kind and node.
 func mergeProblems(first, second []api.Health) []api.Health {
 	merged, indexes := []api.Health{}, map[problemKey]int{}
 	for _, problem := range slices.Concat(first, second) {
-		findOrAppend(&merged, indexes, problemKey{problem.Kind, problem.Node}, problem)
+		findOrAppend(&merged, indexes, getProblemKey(problem), problem)
 	}
 	return merged
 }
@@ -69,11 +82,11 @@ func mergeProblems(first, second []api.Health) []api.Health {
 func reconcileProblems(previous, current []api.Health, now time.Time) []api.Health {
 	startTimes := map[problemKey]time.Time{}
 	for _, problem := range previous {
-		startTimes[problemKey{problem.Kind, problem.Node}] = problem.Time
+		startTimes[getProblemKey(problem)] = problem.Time
 	}
 	var changes []api.Health
 	for index, problem := range current {
-		key := problemKey{problem.Kind, problem.Node}
+		key := getProblemKey(problem)
 		if startTime, continues := startTimes[key]; continues {
 			current[index].Time = startTime
 		} else {
@@ -82,7 +95,7 @@ func reconcileProblems(previous, current []api.Health, now time.Time) []api.Heal
 		delete(startTimes, key)
 	}
 	for _, problem := range previous {
-		if _, ended := startTimes[problemKey{problem.Kind, problem.Node}]; ended {
+		if _, ended := startTimes[getProblemKey(problem)]; ended {
 			problem.Time, problem.Healthy, problem.Message = now, true, "ended: "+problem.Message
 			changes = append(changes, problem)
 		}

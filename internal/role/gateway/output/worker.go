@@ -232,7 +232,7 @@ func (w *worker) encodeAndSend(ctx context.Context, event *cluster.Event) error 
 	}
 	if event.Alert != nil {
 		nodeClock := w.service.options.Clock
-		if maxAge := nodeClock.Now().Sub(event.Time) + event.Alert.TimeError + nodeClock.ErrorBound(); maxAge <= api.StaleAge {
+		if maxAge := nodeClock.Now().Sub(event.GetLocalTime()) + event.Alert.TimeError + nodeClock.ErrorBound(); maxAge <= api.StaleAge {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, max(api.StaleAge-maxAge, minAttemptTimeout))
 			defer cancel()

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/role/gateway/federation"
+)
+
+// CellCommand is `faircam cell`.
+type CellCommand struct {
+	Token   cellTokenCommand  `cmd:"" help:"In a cell: print a token with which one hub can enroll it."`
+	Add     cellAddCommand    `cmd:"" help:"At the hub: enroll a cell."`
+	List    cellListCommand   `cmd:"" help:"At the hub: list the cells and the state of their links."`
+	Resync  cellResyncCommand `cmd:"" help:"At the hub: copy a cell's events again."`
+	Remove  cellRemoveCommand `cmd:"" help:"At the hub: forget a cell. Its alerts stay listed."`
+	Leave   cellLeaveCommand  `cmd:"" help:"In a cell: end its hub's access."`
+	Options `embed:""`
+}
+
+// CellArgument names one cell.
+type CellArgument struct {
+	Name string `arg:"" help:"Name of the cell."`
+}
+
+type cellTokenCommand struct{}
+
+func (cellTokenCommand) Run(ctx context.Context, s *Session) error {
+	token, err := s.CreateCellToken(ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(token, "%s", token.Token)
+}
+
+type cellAddCommand struct {
+	CellToken string `arg:"" name:"cell-token" help:"The output of 'faircam cell token' in the cell."`
+	Replace   bool   `help:"Accept a cell that was created again under an enrolled name."`
+}
+
+func (c *cellAddCommand) Run(ctx context.Context, s *Session) error {
+	token, err := federation.ParseToken(c.CellToken)
+	if err != nil {
+		return fmt.Errorf("the argument is invalid: %w", err)
+	}
+	cell, err := s.AddCell(ctx, token.GetCellName(), api.CellEnrollment{Token: c.CellToken, Replace: c.Replace})
+	if err != nil {
+		return err
+	}
+	return s.printResult(cell, "Enrolled cell %s, with %d cameras.", cell.Name, cell.CameraCount)
+}
+
+type cellListCommand struct{}
+
+func (cellListCommand) Run(ctx context.Context, s *Session) error {
+	cells, err := s.ListCells(ctx)
+	if err != nil {
+		return err
+	}
+	return printList(s, cells, "NAME STATE CAMERAS COMPLETE_UNTIL CLOCK_OFFSET VERSION MESSAGE", func(cell api.Cell) []any {
+		offset := ""
+		if cell.ClockOffsetMS != nil {
+			offset = fmt.Sprintf("%+.0f ms", *cell.ClockOffsetMS)
+		}
+		return []any{cell.Name, cell.State, cell.CameraCount, cell.CompleteUntil, offset, cell.Version, cell.Message}
+	})
+}
+
+type cellResyncCommand struct {
+	CellArgument
+	Since Time `required:"" placeholder:"TIME" help:"RFC 3339, a local '2027-01-08 09:30', or 3d for three days ago. Outputs get these events again."`
+}
+
+func (c *cellResyncCommand) Run(ctx context.Context, s *Session) error {
+	resync := api.CellResync{Since: c.Since.value}
+	if err := s.Call(ctx, http.MethodPost, apiclient.BuildPath("cells", c.Name, "resync"), nil, resync, nil); err != nil {
+		return err
+	}
+	return s.printResult(resync, "Copying the events of cell %s since %s. `faircam cell list` shows when it is connected.",
+		c.Name, formatValue(resync.Since))
+}
+
+type cellRemoveCommand struct{ CellArgument }
+
+func (c *cellRemoveCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.Call(ctx, http.MethodDelete, apiclient.BuildPath("cells", c.Name), nil, nil, nil); err != nil {
+		return err
+	}
+	return s.printResult(removal{c.Name}, "Removed cell %s. It continues to record.", c.Name)
+}
+
+type cellLeaveCommand struct{}
+
+func (cellLeaveCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.Call(ctx, http.MethodDelete, "/cell/hub", nil, nil, nil); err != nil {
+		return err
+	}
+	return s.printResult(removal{"hub"}, "No hub can call this cell until one is enrolled with a new token.")
+}
