@@ -1,0 +1,223 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
+	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+const machinesPerRack = 20
+
+var machineRoles = []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect}
+
+// clusterAccess is what a node needs to join the cluster.
+type clusterAccess struct {
+	Authority        *pki.Authority
+	ControlAddresses []string
+	Directory        string
+}
+
+// shard is the machines of one emulator process. They fail together.
+type shard struct {
+	clusterAccess
+	FirstMachine, MachineCount int
+}
+
+func getNodeName(role cluster.Role, machine int) string { return fmt.Sprint(role, "-", machine) }
+
+// newEnvironment gives the node a server of its own if server is nil.
+func (a *clusterAccess) newEnvironment(role cluster.Role, machine int, server *rpc.Server) (controlenv.Environment, error) {
+	name := getNodeName(role, machine)
+	env := controlenv.Environment{
+		Name: name, Role: role, Machine: fmt.Sprint("machine-", machine), FailureDomain: fmt.Sprint("rack-", machine/machinesPerRack),
+		Incarnation: rand.Text(), ControlAddresses: a.ControlAddresses, DataDirectory: filepath.Join(a.Directory, name),
+		Logger: slog.New(slog.DiscardHandler), Clock: clock.New(), Server: server, Abort: func(cause error) { panic(cause) },
+	}
+	credentials, err := a.Authority.IssueCredentials(name, role, "127.0.0.1")
+	if err != nil {
+		return env, err
+	}
+	tlsConfig, err := credentials.NewTLSConfig()
+	if err != nil {
+		return env, err
+	}
+	if server == nil {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return env, err
+		}
+		env.Server = rpc.NewServer(listener, tlsConfig, nil)
+	}
+	env.Client, env.Address = rpc.NewClient(tlsConfig, nil), env.Server.Address()
+	return env, os.MkdirAll(env.DataDirectory, 0o700)
+}
+
+// runEmulator reads a shard, prints a line once it has the certificates, and connects at the next input. From then on it
+// prints the lateness of its timers, in nanoseconds. It ends with its input.
+func runEmulator(ctx context.Context) error {
+	var machines shard
+	decoder := json.NewDecoder(os.Stdin)
+	if err := decoder.Decode(&machines); err != nil {
+		return err
+	}
+	var nodes []*emulatedNode
+	var server *rpc.Server
+	for machine := machines.FirstMachine; machine < machines.FirstMachine+machines.MachineCount; machine++ {
+		for _, role := range machineRoles {
+			env, err := machines.newEnvironment(role, machine, server)
+			if err != nil {
+				return err
+			}
+			nodes, server = append(nodes, &emulatedNode{env: env, cameras: map[string]*emulatedCamera{}}), env.Server
+		}
+	}
+	controlclient.ListInventoriesMethod.Handle(server, rpc.FromControl, listInventories)
+	fmt.Println(0)
+	if err := decoder.Decode(new(bool)); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		go node.run(ctx)
+	}
+	go func() {
+		const interval = 100 * time.Millisecond
+		for start := time.Now(); concurrency.Sleep(ctx, interval); start = time.Now() {
+			fmt.Println(int64(time.Since(start) - interval))
+		}
+	}()
+	_, err := io.Copy(io.Discard, os.Stdin)
+	return err
+}
+
+// listInventories answers that each epoch has its one segment.
+func listInventories(_ context.Context, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
+	answers := make([]controlclient.EpochInventory, len(queries))
+	for index, query := range queries {
+		answers[index] = controlclient.EpochInventory{HasSegments: true, Runs: []segment.Run{{Epoch: query.Epoch, First: 1, Last: 1}}}
+	}
+	return answers, nil
+}
+
+type emulatedNode struct {
+	env       controlenv.Environment
+	client    *controlclient.Client
+	startedAt clock.Time
+
+	mutex   sync.Mutex
+	cameras map[string]*emulatedCamera // with a session
+}
+
+type emulatedCamera struct {
+	isOwned, isOpening bool
+	firstKeyframe      clock.Time
+}
+
+func (n *emulatedNode) run(ctx context.Context) {
+	n.startedAt = n.env.Clock.Now()
+	capacity := cluster.Capacity{Cores: 8, NetworkBytesPerSecond: 1.25e9, SetupSlotCount: 2, DiskBytes: 1e14, FramesPerSecond: 300}
+	client, err := controlclient.Connect(ctx, n.env, controlclient.Options{Capacity: capacity, Report: n.buildReport})
+	if err != nil || n.env.Role != cluster.RoleCapture {
+		return
+	}
+	n.client = client
+	subscription := client.Subscribe()
+	defer subscription.Close()
+	for {
+		select {
+		case <-subscription.Ready():
+		case <-ctx.Done():
+			return
+		}
+		for _, id := range subscription.TakeChanges().CameraIDs {
+			n.updateCamera(ctx, id)
+		}
+	}
+}
+
+func (n *emulatedNode) updateCamera(ctx context.Context, id string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	camera, _ := n.client.GetCamera(id)
+	if !slices.Contains([]string{camera.Owner, camera.Standby, camera.Candidate}, n.env.Name) {
+		delete(n.cameras, id)
+		return
+	}
+	session := n.cameras[id]
+	if session == nil {
+		session = &emulatedCamera{firstKeyframe: n.env.Clock.Now()}
+		n.cameras[id] = session
+	}
+	latest, _ := camera.GetLatestEpoch()
+	session.isOwned = camera.Owner == n.env.Name
+	if session.isOwned && !session.isOpening && (!hasSoleWriter(&camera) || latest.Outdated) {
+		session.isOpening = true
+		go func() {
+			err := n.takeOver(ctx, id)
+			n.mutex.Lock()
+			session.isOpening = false
+			n.mutex.Unlock()
+			if errors.Is(err, controlclient.ErrUnavailable) && ctx.Err() == nil {
+				n.updateCamera(ctx, id)
+			}
+		}()
+	}
+}
+
+// takeOver opens an epoch and seals the earlier ones.
+func (n *emulatedNode) takeOver(ctx context.Context, id string) error {
+	camera, opened, err := n.client.OpenEpoch(ctx, id)
+	for _, epoch := range camera.Epochs {
+		if err == nil && epoch.Seal == nil && epoch.Number < opened.Number {
+			_, err = n.client.CommitSeal(ctx, id, epoch.Number, cluster.Seal{LastSequence: 1, End: n.env.Clock.Now()})
+		}
+	}
+	return err
+}
+
+// hasSoleWriter reports whether the only open epoch is the latest, and belongs to the owner.
+func hasSoleWriter(camera *cluster.Camera) bool {
+	index := slices.IndexFunc(camera.Epochs, func(epoch cluster.Epoch) bool { return epoch.Seal == nil })
+	return index >= 0 && index == len(camera.Epochs)-1 && camera.Epochs[index].Owner == camera.Owner
+}
+
+func (n *emulatedNode) buildReport() cluster.NodeReport {
+	switch n.env.Role {
+	case cluster.RoleRecord:
+		return cluster.NodeReport{Record: &cluster.RecordReport{CapacityBytes: 1e14, AvailableBytes: 1e14}}
+	case cluster.RoleDetect:
+		return cluster.NodeReport{Detect: &cluster.DetectReport{WorkerCount: 1, CapacityFramesPerSecond: 300}}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	report := &cluster.CaptureReport{StartedAt: n.startedAt}
+	for id, session := range n.cameras {
+		if session.isOwned {
+			report.CameraCount++
+		} else {
+			report.Sessions = append(report.Sessions, cluster.SessionReport{Camera: id, IsConnected: true, FirstKeyframe: session.firstKeyframe})
+		}
+	}
+	report.StreamingCount = report.CameraCount
+	return cluster.NodeReport{Capture: report, Analysis: &cluster.AnalysisReport{
+		LaneCounts: map[cluster.Priority]int{cluster.PriorityNormal: report.CameraCount}, UsableDetectCount: 12,
+	}}
+}
