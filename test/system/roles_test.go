@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clitest"
@@ -25,7 +26,7 @@ import (
 var (
 	callDeclaration = regexp.MustCompile(`rpc\.(Method|Stream|Protocol)\b[^=\n]*=\s*"([^"]+)"`)
 	// detectCalls are all that a detect node needs. Control checks each operation and each view itself.
-	detectCalls = []string{"control.v1/Execute", "control.v1/Heartbeat", "control.v1/Watch"}
+	detectCalls = []string{"control.v1/Execute", "control.v1/Heartbeat", "control.v1/Watch", "control.v1/SyncWatch", "heartbeat/1"}
 )
 
 // listCalls returns the kind of every call that the source declares, by name.
@@ -62,14 +63,16 @@ func TestDetectNodeIsRefusedEveryCallThatItDoesNotNeed(t *testing.T) {
 	refused := map[string]bool{}
 	for name, kind := range listCalls(t) {
 		for _, node := range started.Nodes {
-			if kind == "Protocol" {
+			if node.Role == cluster.RoleControl && slices.Contains(detectCalls, name) {
+				continue
+			} else if kind == "Protocol" {
 				conn, err := rpc.Protocol(name).Dial(ctx, client, node.Address)
 				require.NoError(t, err)
 				_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second))
 				_, _, err = conn.ReadFrame()
 				assert.True(t, err != nil && !os.IsTimeout(err), "%s keeps %s open", node.Name, name)
 				_ = conn.Close()
-			} else if !slices.Contains(detectCalls, name) {
+			} else {
 				_, err := rpc.Method[any, any](name).Call(ctx, client, node.Address, nil)
 				assert.Contains(t, []codes.Code{codes.PermissionDenied, codes.Unavailable}, status.Code(err), "%s on %s", name,
 					node.Name)

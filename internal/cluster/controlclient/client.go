@@ -11,7 +11,7 @@
 //	gateway  all, and the documents                       all
 //
 // Every view also has the node itself, the control nodes, the gateways and the revocations of node
-// certificates. A capture node's also has the nodes that are leaving.
+// certificates. A capture node's also has the nodes that are leaving, and the drained ones among its neighbors.
 // In a record node's view a camera has only the epochs whose nodeset includes the
 // node, and the fields that the node or a restore needs, such as its holds, removals and sites.
 //
@@ -63,7 +63,7 @@ type Client struct {
 	// duplicateSince is when the leader began to refuse this node because another process has its name.
 	duplicateSince atomic.Pointer[time.Time]
 	abortConnect   context.CancelCauseFunc
-	cancelWatch    atomic.Pointer[context.CancelFunc]
+	watch          atomic.Pointer[runningWatch]
 	// refusingAddresses has, as keys, the control addresses whose connections have failed since the last checkReplacement.
 	refusingAddresses sync.Map
 

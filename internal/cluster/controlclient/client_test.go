@@ -61,3 +61,21 @@ func TestNodeOfATrialRestoreContactsNoFormerControlNode(t *testing.T) {
 	client.view.settings.MayBeTrialRestore = true
 	require.Equal(t, []string{"restored"}, client.listControlAddresses())
 }
+
+func TestNodeReturnsEarlyOnlyOnceToALeaderThatWasLate(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		router := newRouter(t.Context(), "follower")
+		chooseAfterTimeout := func(hasAnswered bool) string {
+			router.unreachableAt["leader"] = time.Now()
+			router.selectAddress("follower")
+			router.preferLeader("leader", hasAnswered)
+			return router.current.Load().address
+		}
+		require.Equal(t, "follower", chooseAfterTimeout(false))
+		require.Equal(t, "leader", chooseAfterTimeout(true))
+		require.Equal(t, "follower", chooseAfterTimeout(true))
+		time.Sleep(leaderRetryInterval + time.Second)
+		router.preferLeader("leader", false)
+		require.Equal(t, "leader", router.current.Load().address)
+	})
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
 const (
@@ -75,7 +74,7 @@ func (c *Client) IsDiskSpaceShort() bool { return c.lastReply.Load().IsDiskSpace
 // heartbeatSender is the state of the heartbeat loop.
 type heartbeatSender struct {
 	*Client
-	connection  *rpc.Client // heartbeats do not queue behind a snapshot or other calls
+	transport   *heartbeatTransport
 	filter      clockFilter
 	registered  *cluster.Node // the registration that the leader has
 	lastSuccess time.Time
@@ -91,8 +90,8 @@ type heartbeatResult struct {
 }
 
 func (c *Client) sendHeartbeats(ctx context.Context) {
-	sender := heartbeatSender{Client: c, connection: c.env.Client.Clone(), lastSuccess: time.Now()}
-	defer sender.connection.Close()
+	sender := heartbeatSender{Client: c, transport: newHeartbeatTransport(c), lastSuccess: time.Now()}
+	defer sender.transport.close()
 	logLimit := rate.Sometimes{Interval: 10 * time.Second}
 	var err error
 	for {
@@ -124,6 +123,7 @@ func (s *heartbeatSender) getRetryDelay() time.Duration {
 }
 
 func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error {
+	s.transport.maintainLinks()
 	heartbeat := Heartbeat{
 		Generation:  s.getGeneration(),
 		Incarnation: s.env.Incarnation, IsRetry: isRetry, Synchronized: s.env.Clock.IsSynchronized(),
@@ -160,7 +160,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error
 		s.filter.addSample(s.env.Clock, result.Time.Sub(result.sentTime), result.sentAt, result.receivedAt)
 	}
 	current := s.router.current.Load()
-	s.router.preferLeader(result.LeaderAddress)
+	s.router.preferLeader(result.LeaderAddress, s.transport.hasAnswered(result.LeaderAddress))
 	if isRetry || s.router.current.Load() != current {
 		s.registered = nil // Confirm the route without waiting for the interval.
 	}
@@ -222,10 +222,7 @@ func chooseResult(results <-chan heartbeatResult, resultCount int, currentAddres
 }
 
 func (s *heartbeatSender) callAddress(ctx context.Context, address string, heartbeat Heartbeat) heartbeatResult {
-	heartbeat.Time = s.env.Clock.Now()
-	result := heartbeatResult{address: address, sentTime: heartbeat.Time, sentAt: time.Now()}
-	result.HeartbeatReply, result.err = HeartbeatMethod.Call(ctx, s.connection, address, heartbeat)
-	result.receivedAt = time.Now()
+	result := s.transport.call(ctx, address, heartbeat)
 	if status.Code(result.err) == codes.Unavailable {
 		s.refusingAddresses.Store(address, nil)
 	} else if result.err == nil && result.Err != nil {

@@ -17,6 +17,9 @@ const (
 	ExecuteMethod   rpc.Method[Request, Response]         = "control.v1/Execute"
 	HeartbeatMethod rpc.Method[Heartbeat, HeartbeatReply] = "control.v1/Heartbeat"
 	WatchStream     rpc.Stream[WatchRequest, ViewUpdate]  = "control.v1/Watch"
+	// SyncWatchMethod makes the caller's watch send an update with at least the given revision, even an empty one. It
+	// returns the revision that the control node has applied. It is served from cluster.FormatVersion3 on.
+	SyncWatchMethod rpc.Method[int64, int64] = "control.v1/SyncWatch"
 )
 
 // DiskMeasurementDuration is how long record nodes write to measure their disks' sustained rate.
@@ -226,6 +229,9 @@ type HeartbeatReply struct {
 	// IsDiskSpaceShort tells capture nodes that no space is spare for video above the cameras' rate contracts.
 	// It tells record nodes that the disks will fill, so that they evict video above the declared bitrates.
 	IsDiskSpaceShort bool `cbor:"IsDiskSpaceShort,omitempty"`
+	// WatchAddress, if set, is the follower that should serve the node's watch. Revision is then the latest committed one.
+	WatchAddress string `cbor:"WatchAddress,omitempty"`
+	Revision     int64  `cbor:"Revision,omitempty"`
 	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
 	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`
 }

@@ -35,10 +35,11 @@ type route struct {
 // router selects the control node. Only the heartbeat loop changes the route; calls and the watch
 // follow it. Followers relay to the leader, so any reachable control node will do.
 type router struct {
-	lifetime      context.Context
-	current       atomic.Pointer[route]
-	unreachableAt map[string]time.Time
-	callSlots     *semaphore.Weighted
+	lifetime        context.Context
+	current         atomic.Pointer[route]
+	unreachableAt   map[string]time.Time
+	returnedEarlyAt time.Time
+	callSlots       *semaphore.Weighted
 }
 
 func newRouter(lifetime context.Context, address string) *router {
@@ -61,10 +62,18 @@ func (r *router) selectAddress(address string) {
 	}
 }
 
-func (r *router) preferLeader(address string) {
-	if address != "" && time.Since(r.unreachableAt[address]) > leaderRetryInterval {
-		r.selectAddress(address)
+// preferLeader selects the leader's address, unless a heartbeat to it has recently timed out. hasAnswered means that its
+// reply was only late. That counts once per leaderRetryInterval, so that a leader which is always late is not tried again.
+func (r *router) preferLeader(address string, hasAnswered bool) {
+	if address == "" {
+		return
+	} else if time.Since(r.unreachableAt[address]) <= leaderRetryInterval {
+		if !hasAnswered || time.Since(r.returnedEarlyAt) <= leaderRetryInterval {
+			return
+		}
+		r.returnedEarlyAt = time.Now()
 	}
+	r.selectAddress(address)
 }
 
 // listControlAddresses returns the configured control nodes and those that have joined since. Without a view, only a

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -30,13 +29,20 @@ func (c *Client) SyncView(ctx context.Context) error {
 		_ = c.waitForView(attempt, isCurrent)
 		cancelAttempt()
 	}
+	if watch := c.watch.Load(); !isCurrent() && watch != nil {
+		// A watch omits revisions that do not affect the view.
+		if _, err := c.syncWatch(ctx, watch, response.Revision, syncWatchTimeout); err == nil {
+			attempt, cancelAttempt := context.WithTimeout(ctx, viewUpdateTimeout/2)
+			_ = c.waitForView(attempt, isCurrent)
+			cancelAttempt()
+		}
+	}
 	for timeout := viewUpdateTimeout / 2; !isCurrent(); timeout *= 2 {
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
-		// A watch omits revisions that do not affect the view, but a new one starts with the latest.
-		if cancelWatch := c.cancelWatch.Load(); cancelWatch != nil {
-			(*cancelWatch)()
+		if watch := c.watch.Load(); watch != nil { // A new one starts with the latest revision.
+			watch.cancel()
 		}
 		attempt, cancelAttempt := context.WithTimeout(ctx, timeout)
 		_ = c.waitForView(attempt, isCurrent)
@@ -45,32 +51,18 @@ func (c *Client) SyncView(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) watchView(lifetime context.Context) {
-	knownRevision := c.GetRevision()
-	for lifetime.Err() == nil {
-		current := c.router.current.Load()
-		if c.lastReply.Load().route != current || !c.env.Clock.IsSynchronized() {
-			concurrency.Sleep(lifetime, heartbeatRetryDelay/2)
-			continue
-		}
-		ctx, cancel := context.WithCancel(current.ctx)
-		c.cancelWatch.Store(&cancel)
-		err := c.receiveUpdates(ctx, current.address, &knownRevision)
-		c.env.Logger.Debug("control watch ended", "error", err)
-		concurrency.Sleep(ctx, retryDelay)
-		cancel()
-	}
-}
-
 // receiveUpdates runs one watch and keeps knownRevision at the revision from which the next resumes.
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
+	generation := c.getGeneration()
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
-		Revision: *knownRevision, Generation: c.getGeneration(),
+		Revision: *knownRevision, Generation: generation,
 		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
 	},
 		func(update ViewUpdate) error {
-			if update.NeedsRecovery {
+			if c.getGeneration().Number != generation.Number { // A follower of the former one may still serve.
+				return errGenerationChanged
+			} else if update.NeedsRecovery {
 				if err := c.uploadView(ctx, update.LostAfter); err != nil {
 					return err
 				}

@@ -169,9 +169,12 @@ func (r *rig) saveProfile(ctx context.Context, node *controlNode, phase string) 
 }
 
 func waitUntil(ctx context.Context, interval time.Duration, condition func() bool) error {
-	for !condition() && concurrency.Sleep(ctx, interval) {
+	for !condition() {
+		if !concurrency.Sleep(ctx, interval) {
+			return ctx.Err()
+		}
 	}
-	return ctx.Err()
+	return nil
 }
 
 // startControlNodes starts those that do not run.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -54,12 +55,13 @@ func (c *Config) validate() error {
 
 // server is the state of one control node.
 type server struct {
-	env     *node.Env
-	config  Config
-	metrics *metrics
-	manager *consensus.Manager
-	replica atomic.Pointer[replica] // nil while etcd is not running
-	leader  atomic.Pointer[leader]  // nil on a follower
+	env        *node.Env
+	config     Config
+	metrics    *metrics
+	manager    *consensus.Manager
+	replica    atomic.Pointer[replica] // nil while etcd is not running
+	leader     atomic.Pointer[leader]  // nil on a follower
+	relaySlots *semaphore.Weighted
 }
 
 // Run runs a control node until ctx ends. The node is ready once it votes in a cluster with a leader.
@@ -71,13 +73,14 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	if config.restoreGeneration, err = readRestoreGeneration(env.Config.DataDir); err != nil {
 		return err
 	}
-	s := &server{env: env, config: config}
+	s := &server{env: env, config: config, relaySlots: semaphore.NewWeighted(maxConcurrentRelays)}
 	if s.manager, err = consensus.NewManager(env, config.Config, s.mayJoin); err != nil {
 		return err
 	}
 	s.metrics = newMetrics(s)
 	controlclient.ExecuteMethod.Handle(env.Server, rpc.FromAnyRole, s.handleRequest)
-	controlclient.HeartbeatMethod.Handle(env.Server, rpc.FromAnyRole, s.handleHeartbeat)
+	controlclient.ServeHeartbeats(env.Server, s.handleHeartbeat)
+	controlclient.SyncWatchMethod.Handle(env.Server, rpc.FromAnyRole, s.handleSyncWatch)
 	controlclient.WatchStream.Handle(env.Server, rpc.FromAnyRole, s.handleWatch)
 	env.Server.ServeNodeAddresses(s.getNodeAddress)
 	for {

@@ -36,53 +36,11 @@ func (s *server) handleRequest(ctx context.Context, request controlclient.Reques
 	if request.Forwarded || replica == nil || address == "" {
 		return controlclient.Response{Err: controlclient.ErrUnavailable}, nil
 	}
-	// A paused leader never answers, so the caller retries as soon as there is a new one.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	leaderChanged := replica.member.LeaderChanged()
-	go func() {
-		select {
-		case <-leaderChanged:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
+	cancelAtElection(ctx, replica, cancel)
 	request.Forwarded = true
 	return controlclient.ExecuteMethod.Call(ctx, s.env.Client, address, request)
-}
-
-func (s *server) handleHeartbeat(ctx context.Context, heartbeat controlclient.Heartbeat) (controlclient.HeartbeatReply,
-	error) {
-	generation := s.manager.GetGeneration()
-	if err := s.manager.ObserveGeneration(heartbeat.Generation); err != nil {
-		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}, nil
-	}
-	if peer := rpc.GetPeer(ctx); !heartbeat.Forwarded || peer.Role != cluster.RoleControl {
-		heartbeat.Name, heartbeat.CallerRole, heartbeat.CallerGeneration = peer.Name, peer.Role, peer.Generation
-		if heartbeat.Registration != nil {
-			heartbeat.Registration.Name, heartbeat.Registration.Role = peer.Name, peer.Role
-		}
-	}
-	if leader := s.leader.Load(); leader != nil {
-		if heartbeat.CallerRole != cluster.RoleRecord && s.isSuspended(heartbeat.CallerRole, heartbeat.CallerGeneration) {
-			return controlclient.HeartbeatReply{Err: errCertificateSuspended}, nil
-		}
-		if heartbeat.CallerRole == cluster.RoleControl {
-			s.manager.DeleteStopToken(heartbeat.Name)
-		}
-		s.metrics.heartbeats.Inc()
-		reply := leader.monitor.admitHeartbeat(&heartbeat, leader.replica.getNode(heartbeat.Name))
-		reply.Generation = generation
-		return reply, nil
-	}
-	address := s.getLeaderAddress()
-	if heartbeat.Forwarded || address == "" {
-		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable}, nil
-	}
-	heartbeat.Forwarded = true
-	reply, err := controlclient.HeartbeatMethod.Call(ctx, s.env.Client, address, heartbeat)
-	reply.LeaderAddress = address
-	return reply, err
 }
 
 func (s *server) handleWatch(ctx context.Context, request controlclient.WatchRequest,
@@ -103,4 +61,12 @@ func (s *server) handleWatch(ctx context.Context, request controlclient.WatchReq
 			s.metrics.watchMessages.Inc()
 			return send(update)
 		})
+}
+
+func (s *server) handleSyncWatch(ctx context.Context, revision int64) (appliedRevision int64, err error) {
+	replica := s.replica.Load()
+	if replica == nil || !replica.requestRevision(rpc.GetPeer(ctx).Name, revision) {
+		return 0, controlclient.ErrUnavailable
+	}
+	return replica.published.Load().revision, nil
 }

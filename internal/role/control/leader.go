@@ -13,8 +13,10 @@ import (
 
 const (
 	// maxBatchSize bounds the requests, and the changed objects, after which a batch is committed.
-	maxBatchSize  = 1024
-	commitTimeout = 10 * time.Second
+	maxBatchSize = 1024
+	// maxBatchDuration ends a batch of dear requests, because the planner waits meanwhile.
+	maxBatchDuration = 25 * time.Millisecond
+	commitTimeout    = 10 * time.Second
 	// maintenanceInterval is the period of runMaintenance, and scanInterval that of a pass over all cameras.
 	maintenanceInterval = time.Second
 	scanInterval        = 10 * time.Second
@@ -38,6 +40,8 @@ type leader struct {
 	// Only the writer's goroutine uses these.
 	controller     *controller
 	headerRevision int64 // the etcd revision of the last commit
+	// unsharedCameraIDs has the committed cameras that replica.shareCameras has yet to replace.
+	unsharedCameraIDs map[string]struct{}
 
 	stopped <-chan struct{}
 	cancel  context.CancelFunc
@@ -52,7 +56,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
 	}
 	l.monitor.timekeeping.isStateLoading = true
-	l.monitor.setClusterVersion(replica.getSettings().GetClusterVersion())
+	l.monitor.setClusterVersion(replica.published.Load().settings.GetClusterVersion())
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {
 		runPeriodically(ctx, consensus.MaintenanceInterval, func() {
@@ -121,7 +125,7 @@ func (l *leader) runWriter(ctx context.Context) error {
 		case <-ticker.C:
 			l.controller.runMaintenance()
 			if err = l.commitChanges(ctx); err == nil {
-				l.replica.shareCameras(l.controller.store.cameras)
+				l.replica.shareCameras(l.controller.store.cameras, l.unsharedCameraIDs)
 				err = l.removeLeavingMembers(ctx)
 			}
 		case <-ctx.Done():
@@ -164,6 +168,7 @@ func (l *leader) loadState(ctx context.Context) error {
 		return err
 	}
 	config := l.config
+	l.unsharedCameraIDs = map[string]struct{}{}
 	config.controlGeneration = l.manager.GetGeneration().Number
 	l.controller = newController(loaded, config, l.monitor, l.metrics, l.replica.member.ListMembers)
 	l.controller.auditor.fetchInventories = newInventoryFetcher(ctx, l.env.Client)
@@ -180,14 +185,15 @@ func (l *leader) loadState(ctx context.Context) error {
 // executeBatch applies first and the requests queued behind it, and answers them after one commit.
 func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error {
 	var batch []*pendingRequest
-	for pending := first; pending != nil; {
+	for pending, start := first, time.Now(); pending != nil; {
 		// An abandoned request must not take effect after its caller's later ones.
 		pending.response.Err = controlclient.ErrUnavailable
 		if pending.ctx.Err() == nil {
 			pending.response = l.controller.executeRequest(pending.request)
 		}
 		batch, pending = append(batch, pending), nil
-		if len(l.requests) > 0 && max(len(batch), len(l.controller.store.changedKeys)) < maxBatchSize {
+		if len(l.requests) > 0 && max(len(batch), len(l.controller.store.changedKeys)) < maxBatchSize &&
+			time.Since(start) < maxBatchDuration {
 			pending = <-l.requests
 		}
 	}
@@ -248,6 +254,9 @@ func (l *leader) commitChanges(ctx context.Context) error {
 	l.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 	for _, entry := range entries {
 		l.metrics.committedBytes.Add(float64(len(entry.Value)))
+		if prefix, id := splitKey(entry.Key); prefix == cameraPrefix {
+			l.unsharedCameraIDs[id] = struct{}{}
+		}
 	}
 	return err
 }

@@ -36,7 +36,7 @@ func (n *nodeService) reconcileNodes() {
 			node.IsAbsentSinceRestore = false
 		}
 		if !exists {
-			node.State, node.JoinedAt = cluster.NodeActive, n.getNextJoinTime()
+			node.State, node.JoinedAt = cluster.NodeActive, max(n.clock.Now(), n.store.latestJoinTime+1)
 		}
 		if health.isSuspected && node.DownSince == 0 {
 			node.DownSince = n.clock.Now()
@@ -49,14 +49,6 @@ func (n *nodeService) reconcileNodes() {
 			n.store.storeNode(node)
 		}
 	}
-}
-
-func (n *nodeService) getNextJoinTime() clock.Time {
-	next := n.clock.Now()
-	for _, node := range n.store.nodes {
-		next = max(next, node.JoinedAt+1)
-	}
-	return next
 }
 
 func (n *nodeService) setNodeState(request *controlclient.NodeStateRequest) *controlclient.Error {

@@ -11,8 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -118,17 +116,6 @@ func (p *controlProcess) fetchPage(path string) (string, bool) {
 func (p *controlProcess) isReady() bool {
 	_, ok := p.fetchPage("/readyz")
 	return ok
-}
-
-func (p *controlProcess) readMetrics(t testing.TB) map[string]float64 {
-	page, ok := p.fetchPage("/metrics")
-	require.True(t, ok)
-	values := map[string]float64{}
-	for line := range strings.Lines(page) {
-		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
-		values[name], _ = strconv.ParseFloat(value, 64)
-	}
-	return values
 }
 
 func TestPausedAndKilledLeaderProcessesMoveNoCamera(t *testing.T) {

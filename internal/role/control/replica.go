@@ -31,9 +31,11 @@ type replica struct {
 	// updateSlots keeps half of the cores for raft and the heartbeats. The change of one node wakes every watcher.
 	updateSlots chan struct{}
 
+	// published is replaced under mutex. Heartbeats and relays read it, and must not wait for a large transaction.
+	published atomic.Pointer[publishedState]
+
 	mutex        sync.RWMutex
 	state        state
-	topology     *placement.Topology
 	etcdRevision int64
 	updated      chan struct{} // closed and replaced by each change
 	cameraIndex  cameraIndex
@@ -43,25 +45,25 @@ type replica struct {
 	watchers      map[string][]*watcher // by node name
 }
 
+// publishedState is an immutable copy of the header's fields and the nodes.
+type publishedState struct {
+	revision int64
+	settings cluster.Settings
+	nodes    map[string]cluster.Node
+	topology *placement.Topology
+}
+
 func newReplica(member *consensus.Member, revocations *rpc.Revocations, stopped <-chan struct{}) *replica {
-	return &replica{
-		member: member, revocations: revocations, stopped: stopped, state: newState(), topology: placement.NewTopology(nil),
+	r := &replica{
+		member: member, revocations: revocations, stopped: stopped, state: newState(),
 		updated: make(chan struct{}), cameraIndex: cameraIndex{}, watchers: map[string][]*watcher{},
 		updateSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)),
 	}
+	r.published.Store(&publishedState{topology: placement.NewTopology(nil)})
+	return r
 }
 
-func (r *replica) getNode(name string) cluster.Node {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.state.nodes[name]
-}
-
-func (r *replica) getSettings() cluster.Settings {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.state.header.Settings
-}
+func (r *replica) getNode(name string) cluster.Node { return r.published.Load().nodes[name] }
 
 // listControlAddresses returns the addresses of the control nodes that are removed, or of those that are not.
 func (r *replica) listControlAddresses(areRemoved bool) (addresses []string) {
@@ -97,14 +99,20 @@ func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, er
 	}
 }
 
-// shareCameras replaces each of the leader's cameras with the replica's copy of the same revision, so that the leader
-// holds one copy of the epochs and not two. All of the leader's changes must be committed.
-func (r *replica) shareCameras(cameras map[string]*cluster.Camera) {
-	r.mutex.RLock()
+// shareCameras replaces the leader's cameras of ids with the replica's copies of the same revision, so that the leader
+// holds one copy of the epochs and not two. It deletes the IDs that need no further call, and never waits for the replica.
+// All of the leader's changes must be committed.
+func (r *replica) shareCameras(cameras map[string]*cluster.Camera, ids map[string]struct{}) {
+	if !r.mutex.TryRLock() {
+		return
+	}
 	defer r.mutex.RUnlock()
-	for id, camera := range cameras {
-		if applied := r.state.cameras[id]; applied != nil && applied != camera && applied.Revision == camera.Revision {
+	for id := range ids {
+		if camera, applied := cameras[id], r.state.cameras[id]; camera == nil {
+			delete(ids, id)
+		} else if applied != nil && applied.Revision == camera.Revision {
 			cameras[id] = applied
+			delete(ids, id)
 		}
 	}
 }
@@ -113,10 +121,8 @@ func (r *replica) shareCameras(cameras map[string]*cluster.Camera) {
 func (r *replica) applyChanges(changes consensus.Changes) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.watchersMutex.Lock()
-	defer r.watchersMutex.Unlock()
-	previousSettings, nodesChanged := r.state.header.Settings, false
-	var broadcastKeys, accessCopyKeys, siteKeys []string
+	published := *r.published.Load()
+	var broadcastKeys, accessCopyKeys, siteKeys, changedNodes []string
 	previousCameras := map[string]*cluster.Camera{} // One camera can have many entries.
 	for _, entry := range changes.Entries {
 		key := getCameraKeyOfHold(getCameraKeyOfPage(entry.Key))
@@ -138,11 +144,22 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 		if prefix == documentPrefix && parseDocumentID(id).Kind == controlclient.AccessCopyKind {
 			accessCopyKeys = append(accessCopyKeys, key)
 		}
-		nodesChanged = nodesChanged || prefix == nodePrefix
+		if prefix == nodePrefix {
+			changedNodes = append(changedNodes, id)
+		}
 	}
 	if r.state.header.Revision != 0 {
 		r.minGeneration.Store(int64(r.state.header.getMinGeneration()))
 	}
+	if len(changedNodes) > 0 {
+		published.nodes = maps.Clone(r.state.nodes)
+		published.topology = placement.NewTopology(published.nodes)
+	}
+	previousRevision, wakesAll := published.revision, len(changedNodes) > 0 || published.settings != r.state.header.Settings
+	published.revision, published.settings = r.state.header.Revision, r.state.header.Settings
+	r.published.Store(&published)
+	r.watchersMutex.Lock()
+	defer r.watchersMutex.Unlock()
 	for id, previous := range previousCameras {
 		r.cameraIndex.replaceCamera(previous, r.state.cameras[id])
 		if len(r.watchers) == 0 {
@@ -153,9 +170,6 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 				watcher.changedKeys[cameraPrefix+id] = struct{}{}
 			}
 		}
-	}
-	if nodesChanged {
-		r.topology = placement.NewTopology(maps.Clone(r.state.nodes))
 	}
 	for _, watchers := range r.watchers {
 		for _, watcher := range watchers {
@@ -177,8 +191,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			for _, key := range broadcastKeys {
 				watcher.changedKeys[key] = struct{}{}
 			}
-			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || nodesChanged ||
-				previousSettings != r.state.header.Settings {
+			listedCount := min(len(changedNodes), maxListedNodeChanges+1-len(watcher.changedNodes))
+			watcher.changedNodes = append(watcher.changedNodes, changedNodes[:listedCount]...)
+			if len(watcher.changedKeys) > 0 || !watcher.hasSnapshot || wakesAll || watcher.requiredRevision.Load() > previousRevision {
 				concurrency.SendSignal(watcher.wake)
 			}
 		}
@@ -227,8 +242,22 @@ func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlclient.Vi
 		return nil
 	}
 	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return w.buildUpdate(&r.state, r.topology, r.cameraIndex)
+	changes, topology := w.takeChanges(&r.state, r.cameraIndex), r.published.Load().topology
+	r.mutex.RUnlock()
+	return w.completeUpdate(changes, topology)
+}
+
+// requestRevision implements controlclient.SyncWatchMethod, and reports whether the node has a watch.
+func (r *replica) requestRevision(name string, revision int64) (hasWatch bool) {
+	r.watchersMutex.Lock()
+	defer r.watchersMutex.Unlock()
+	for _, w := range r.watchers[name] {
+		if revision > w.requiredRevision.Load() {
+			w.requiredRevision.Store(revision)
+			concurrency.SendSignal(w.wake)
+		}
+	}
+	return len(r.watchers[name]) > 0
 }
 
 func sendUpdate(update *controlclient.ViewUpdate, send func(controlclient.ViewUpdate) error) error {

@@ -29,15 +29,19 @@ type stateStore struct {
 	// hasPendingWork asks for a scan at the next maintenance, as after a node's change or a scan that stopped at its limit.
 	hasPendingWork bool
 
-	load      *placement.Load
-	holdIndex holdIndex
-	layout    *layout // nil after a node changed
+	load           *placement.Load
+	holdIndex      holdIndex
+	layout         *layout // nil after a node changed
+	latestJoinTime clock.Time
 }
 
 func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
 	s := &stateStore{
 		state: loaded, clock: clusterClock, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
 		holdIndex: holdIndex{pendingHoldCameras: map[string]bool{}, lossCameras: map[string]bool{}},
+	}
+	for _, node := range s.nodes {
+		s.latestJoinTime = max(s.latestJoinTime, node.JoinedAt)
 	}
 	for _, camera := range s.cameras {
 		s.load.ReplaceCamera(nil, camera)
@@ -118,11 +122,10 @@ func (s *stateStore) storeNode(node cluster.Node) {
 	node.StateRevision = node.GetStateRevision()
 	node.Revision = s.markChanged(nodePrefix + node.Name)
 	s.onNodeStored(s.nodes[node.Name], node)
-	s.nodes[node.Name] = node
+	s.header.Settings.RecordNodeCount += countRecordNodes(slices.Values([]cluster.Node{node})) -
+		countRecordNodes(slices.Values([]cluster.Node{s.nodes[node.Name]}))
+	s.nodes[node.Name], s.latestJoinTime = node, max(s.latestJoinTime, node.JoinedAt)
 	s.layout, s.hasPendingWork = nil, true
-	if node.Role == cluster.RoleRecord {
-		s.header.Settings.RecordNodeCount = countRecordNodes(maps.Values(s.nodes))
-	}
 }
 
 // copyCamera returns a shallow copy of a stored camera for storeCamera.

@@ -3,14 +3,14 @@ package control
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
-// watcher computes the updates of one node's view. The replica changes it under its write lock, and the
-// watch's own goroutine under the read lock.
+// watcher computes the updates of one node's view.
 type watcher struct {
 	name            string
 	role            cluster.Role
@@ -18,23 +18,27 @@ type watcher struct {
 	knownLeader     int64 // the view's Settings.LeaderRevision
 	knownGeneration int64 // the view's Settings.Generation
 	wake            chan struct{}
-	changedKeys     map[string]struct{}
+	// requiredRevision is from controlclient.SyncWatchMethod.
+	requiredRevision atomic.Int64
 
-	hasSnapshot     bool
-	referencedNodes map[string]struct{}        // by the cameras sent so far
-	sentNodes       map[string]int64           // revisions by name
-	sentEpochs      map[string][]cluster.Epoch // by camera; nil if each update has whole cameras
-	sentHolds       map[string][]cluster.Hold  // by camera
-	sentSubset      controlclient.Subset
-	sentSettings    cluster.Settings
-	sentTopology    *placement.Topology
+	// The replica changes these under its write lock, and takeChanges under the read lock.
+	changedKeys  map[string]struct{}
+	changedNodes []string // has no meaning above maxListedNodeChanges
+	hasSnapshot  bool
+
+	// Only the watch's goroutine uses these.
+	nodeView
+	sentEpochs   map[string][]cluster.Epoch // by camera; nil if each update has whole cameras
+	sentHolds    map[string][]cluster.Hold  // by camera
+	sentSettings cluster.Settings
+	sentRevision int64
 }
 
 func newWatcher(name string, role cluster.Role, request controlclient.WatchRequest) *watcher {
 	w := &watcher{
 		name: name, role: role, knownRevision: request.Revision, knownLeader: request.LeaderRevision,
-		knownGeneration: request.ViewGeneration, wake: make(chan struct{}, 1),
-		changedKeys: map[string]struct{}{}, referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{},
+		knownGeneration: request.ViewGeneration, wake: make(chan struct{}, 1), changedKeys: map[string]struct{}{},
+		nodeView:  nodeView{referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{}},
 		sentHolds: map[string][]cluster.Hold{},
 	}
 	// A record node gets only its own few epochs of each camera.
@@ -44,20 +48,29 @@ func newWatcher(name string, role cluster.Role, request controlclient.WatchReque
 	return w
 }
 
-// buildUpdate returns the next update, or nil if there is none.
-func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
-	index cameraIndex) *controlclient.ViewUpdate {
+// viewChanges refers to the immutable objects from which an update is built.
+type viewChanges struct {
+	// update has all but the cameras and the nodes. It is nil if there is none.
+	update         *controlclient.ViewUpdate
+	cameras        []*cluster.Camera
+	hasChangedKeys bool
+	changedNodes   []string
+}
+
+// takeChanges is the part of an update that reads the state. It copies only references, because it holds the lock for which
+// the next commit waits.
+func (w *watcher) takeChanges(current *state, index cameraIndex) (changes viewChanges) {
 	if _, isKnown := current.header.findLeaderEnd(w.knownLeader); !isKnown && w.knownLeader != 0 && !w.hasSnapshot &&
 		w.knownGeneration < current.header.Settings.Generation && w.knownRevision != 0 &&
 		w.knownRevision < current.header.Restore.LostBefore {
-		return &controlclient.ViewUpdate{NeedsRecovery: true}
+		return viewChanges{update: &controlclient.ViewUpdate{NeedsRecovery: true}}
 	}
 	if current.header.Revision < max(w.knownRevision, 1) {
-		return nil // This replica is behind the node's view.
+		return changes // This replica is behind the node's view.
 	}
 	for _, skipped := range current.header.Skipped {
 		if skipped.After < w.knownRevision && w.knownRevision < skipped.Before {
-			return &controlclient.ViewUpdate{NeedsRecovery: true, LostAfter: skipped.After}
+			return viewChanges{update: &controlclient.ViewUpdate{NeedsRecovery: true, LostAfter: skipped.After}}
 		}
 	}
 	// A superseded leader may have continued, so a later revision alone does not show that the view has a change.
@@ -73,53 +86,80 @@ func (w *watcher) buildUpdate(current *state, topology *placement.Topology,
 		update.Settings.EpochsLostSince = current.getEpochsLostSince()
 		update.Settings.AreRecordsMerging = current.areRecordsMerging()
 	}
-	referencedCount := len(w.referencedNodes)
+	changes = viewChanges{update: update, hasChangedKeys: len(w.changedKeys) > 0}
+	if len(w.changedNodes) <= maxListedNodeChanges {
+		changes.changedNodes = w.changedNodes
+	}
 	if update.Snapshot {
-		w.addAllObjects(update, current, index)
+		w.takeAllObjects(&changes, current, index)
 	} else {
-		w.addChangedObjects(update, current)
+		w.takeChangedObjects(&changes, current)
 	}
-	if topology != w.sentTopology || referencedCount != len(w.referencedNodes) {
-		w.addNodes(update, current, topology)
+	if w.hasSnapshot, w.changedNodes = true, nil; changes.hasChangedKeys {
+		w.changedKeys = map[string]struct{}{}
 	}
-	isEmpty := w.hasSnapshot && update.Settings == w.sentSettings && update.Subset == nil &&
-		len(w.changedKeys)+len(update.Nodes)+len(update.DeletedNodes) == 0
-	w.hasSnapshot, w.sentSettings, w.sentTopology, w.changedKeys = true, update.Settings, topology, map[string]struct{}{}
-	if isEmpty {
+	return changes
+}
+
+// completeUpdate returns the next update, or nil if there is none. topology is that of the state of changes.
+func (w *watcher) completeUpdate(changes viewChanges, topology *placement.Topology) *controlclient.ViewUpdate {
+	update, referencedCount := changes.update, len(w.referencedNodes)
+	if update == nil || update.NeedsRecovery {
+		return update
+	}
+	for _, camera := range changes.cameras {
+		if visible := projectCamera(camera, w.name, w.role); visible != nil {
+			w.addCamera(update, visible)
+		} else if !update.Snapshot {
+			update.DeletedCameras = append(update.DeletedCameras, camera.ID)
+		}
+	}
+	for _, id := range update.DeletedCameras {
+		delete(w.sentEpochs, id)
+		delete(w.sentHolds, id)
+	}
+	if referencedCount != len(w.referencedNodes) {
+		w.addNodes(update, topology, nil)
+	} else if topology != w.sentTopology {
+		w.addNodes(update, topology, changes.changedNodes)
+	}
+	w.sentTopology = topology
+	if required := w.requiredRevision.Load(); !update.Snapshot && !changes.hasChangedKeys && update.Settings == w.sentSettings &&
+		update.Subset == nil && len(update.Nodes)+len(update.DeletedNodes) == 0 && (required <= w.sentRevision || required > update.Revision) {
 		return nil
 	}
+	w.sentSettings, w.sentRevision = update.Settings, update.Revision
 	return update
 }
 
-func (w *watcher) addAllObjects(update *controlclient.ViewUpdate, current *state, index cameraIndex) {
-	ids := maps.Keys(index[w.name])
-	if w.role == cluster.RoleGateway {
-		ids = maps.Keys(current.cameras)
-	}
+func (w *watcher) takeAllObjects(changes *viewChanges, current *state, index cameraIndex) {
 	for _, document := range current.documents {
 		if w.role == cluster.RoleGateway || controlclient.IsInEveryView(document.Kind) ||
 			w.role == cluster.RoleRecord && document.Kind == controlclient.AccessCopyKind ||
 			w.role == cluster.RoleCapture && document.Kind == controlclient.SiteTimeZoneKind {
-			update.Documents = append(update.Documents, document)
+			changes.update.Documents = append(changes.update.Documents, document)
 		}
 	}
-	for id := range ids {
-		if visible := projectCamera(current.cameras[id], w.name, w.role); visible != nil {
-			w.addCamera(update, visible)
+	if w.role == cluster.RoleGateway {
+		changes.cameras = slices.Collect(maps.Values(current.cameras))
+		return
+	}
+	for id := range index[w.name] {
+		if camera := current.cameras[id]; camera != nil {
+			changes.cameras = append(changes.cameras, camera)
 		}
 	}
 }
 
-func (w *watcher) addChangedObjects(update *controlclient.ViewUpdate, current *state) {
+func (w *watcher) takeChangedObjects(changes *viewChanges, current *state) {
+	update := changes.update
 	for key := range w.changedKeys {
 		switch prefix, id := splitKey(key); prefix {
 		case cameraPrefix:
-			if camera := projectCamera(current.cameras[id], w.name, w.role); camera != nil {
-				w.addCamera(update, camera)
+			if camera := current.cameras[id]; camera != nil {
+				changes.cameras = append(changes.cameras, camera)
 			} else {
 				update.DeletedCameras = append(update.DeletedCameras, id)
-				delete(w.sentEpochs, id)
-				delete(w.sentHolds, id)
 			}
 		case documentPrefix:
 			if document, exists := current.documents[id]; exists {
@@ -178,60 +218,4 @@ func (w *watcher) omitSentHolds(update *controlclient.ViewUpdate, camera *cluste
 	delta := *camera
 	delta.Holds, update.RetainedHoldCounts[camera.ID] = camera.Holds[count:], count
 	return &delta
-}
-
-func (w *watcher) addNodes(update *controlclient.ViewUpdate, current *state, topology *placement.Topology) {
-	subset := w.computeSubset(topology)
-	if update.Snapshot || !slices.Equal(subset.RecordNodes, w.sentSubset.RecordNodes) ||
-		!slices.Equal(subset.DetectNodes, w.sentSubset.DetectNodes) {
-		update.Subset, w.sentSubset = &subset, subset
-	}
-	needed := current.nodes
-	if w.role != cluster.RoleGateway {
-		needed = map[string]cluster.Node{}
-		for _, name := range slices.AppendSeq(slices.Concat(subset.RecordNodes, subset.DetectNodes),
-			maps.Keys(w.referencedNodes)) {
-			if node, exists := current.nodes[name]; exists {
-				needed[name] = node
-			}
-		}
-		for _, node := range slices.Concat(topology.ListNodes(cluster.RoleControl), topology.ListNodes(cluster.RoleGateway)) {
-			needed[node.Name] = node
-		}
-	}
-	if w.role == cluster.RoleCapture {
-		// Its view returns these decommissions, drains and undrains to an outdated state, since the gateways can be lost with
-		// the control machines. Active record and detect nodes are in the subsets.
-		for name, node := range current.nodes {
-			if node.IsLeaving() || node.Role == cluster.RoleCapture && node.StateRevision > 0 {
-				needed[name] = node
-			}
-		}
-	}
-	for name := range w.sentNodes {
-		if _, isNeeded := needed[name]; !isNeeded {
-			update.DeletedNodes = append(update.DeletedNodes, name)
-			delete(w.sentNodes, name)
-		}
-	}
-	for name, node := range needed {
-		if w.sentNodes[name] != node.Revision {
-			update.Nodes = append(update.Nodes, node)
-			w.sentNodes[name] = node.Revision
-		}
-	}
-}
-
-func (w *watcher) computeSubset(topology *placement.Topology) (subset controlclient.Subset) {
-	if w.role == cluster.RoleCapture || w.role == cluster.RoleRecord {
-		for _, member := range topology.GetRecordSubset(w.name) {
-			subset.RecordNodes = append(subset.RecordNodes, member.Node.Name)
-		}
-	}
-	if w.role == cluster.RoleCapture {
-		for _, member := range topology.GetDetectSubset(w.name) {
-			subset.DetectNodes = append(subset.DetectNodes, member.Node.Name)
-		}
-	}
-	return subset
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 func TestCaptureViewReturnsALostDecommission(t *testing.T) {
@@ -86,4 +87,8 @@ func TestCaptureViewReturnsTheLostDrainOrUndrainOfAnotherCaptureNode(t *testing.
 			})
 		})
 	}
+}
+
+func (w *watcher) buildUpdate(current *state, topology *placement.Topology, index cameraIndex) *controlclient.ViewUpdate {
+	return w.completeUpdate(w.takeChanges(current, index), topology)
 }

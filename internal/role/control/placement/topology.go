@@ -17,7 +17,10 @@ const maxVacantShare = 1.0 / 32
 
 // Topology is an immutable index of the cluster's nodes.
 type Topology struct {
-	nodes         map[string]cluster.Node
+	nodes map[string]cluster.Node
+	// nodesByName and leavingNodes point into byRole, unless a node is removed.
+	nodesByName   map[string]*cluster.Node
+	leavingNodes  []*cluster.Node
 	byRole        map[cluster.Role][]cluster.Node // in ring order, without removed nodes
 	rings         map[cluster.Role][]arc          // only nodes that can take work
 	arcsByMachine map[string][]*arc
@@ -35,6 +38,7 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		nodes: nodes, byRole: map[cluster.Role][]cluster.Node{}, rings: map[cluster.Role][]arc{}, arcCounts: map[cluster.Role]int{},
 		arcsByMachine: map[string][]*arc{},
 	}
+	t.nodesByName = make(map[string]*cluster.Node, len(nodes))
 	type ringKey struct {
 		hash uint64
 		name string
@@ -43,6 +47,8 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 	for name, node := range nodes {
 		if node.State != cluster.NodeRemoved {
 			keys[node.Role] = append(keys[node.Role], ringKey{hashNames(node.Name), name})
+		} else {
+			t.addNode(name, new(node))
 		}
 	}
 	for role, roleKeys := range keys {
@@ -55,6 +61,7 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		members := make([]cluster.Node, len(roleKeys))
 		for index, key := range roleKeys {
 			members[index] = nodes[key.name]
+			t.addNode(key.name, &members[index])
 		}
 		t.byRole[role] = members
 		t.rings[role], t.arcCounts[role] = buildRing(members)
@@ -70,6 +77,21 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 	t.segmentDuration = findShortestSegmentDuration(t.byRole[cluster.RoleCapture])
 	return t
 }
+
+func (t *Topology) addNode(name string, node *cluster.Node) {
+	if t.nodesByName[name] = node; node.IsLeaving() {
+		t.leavingNodes = append(t.leavingNodes, node)
+	}
+}
+
+// FindNode returns a read-only node, or nil.
+func (t *Topology) FindNode(name string) *cluster.Node { return t.nodesByName[name] }
+
+// GetNodes returns every node by name, including the removed ones. The map is read-only.
+func (t *Topology) GetNodes() map[string]*cluster.Node { return t.nodesByName }
+
+// ListLeavingNodes returns the nodes that are decommissioning or removed. The slice is read-only.
+func (t *Topology) ListLeavingNodes() []*cluster.Node { return t.leavingNodes }
 
 // ListNodes returns the nodes of a role that are not removed. The slice is read-only.
 func (t *Topology) ListNodes(role cluster.Role) []cluster.Node { return t.byRole[role] }

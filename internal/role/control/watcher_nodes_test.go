@@ -1,0 +1,108 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/role/control/consensus"
+)
+
+func (h *harness) commitTo(replica *replica) {
+	entries, err := h.store.takeEntries()
+	require.NoError(h.t, err)
+	require.NoError(h.t, replica.applyChanges(consensus.Changes{Entries: entries}))
+}
+
+func TestIncrementalUpdatesGiveTheNodesOfANewWatch(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		roles := []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect, cluster.RoleGateway, cluster.RoleControl}
+		replica, random := newReplica(nil, &rpc.Revocations{}, nil), rand.New(rand.NewPCG(1, 2))
+		var names []string
+		for index := range 3*100 + 6 {
+			role := roles[index%3]
+			if index >= 3*100 {
+				role = roles[3+index%2]
+			}
+			names = append(names, fmt.Sprint(role, index))
+			h.store.storeNode(cluster.Node{Name: names[index], Role: role, Machine: fmt.Sprint(index / 3), State: cluster.NodeActive})
+		}
+		h.commitTo(replica)
+		for _, name := range append(names[:3:3], names[300]) {
+			replica.watchers[name] = []*watcher{newWatcher(name, h.store.nodes[name].Role, controlclient.WatchRequest{})}
+		}
+		var skippedCount int
+		for range 300 {
+			node := h.store.nodes[names[random.IntN(len(names))]]
+			original := node
+			node.DownSince, node.StateRevision = h.clock.Now(), random.Int64N(2)
+			node.State = []cluster.NodeState{cluster.NodeActive, cluster.NodeDraining, cluster.NodeDecommissioning}[random.IntN(3)]
+			for _, next := range []cluster.Node{node, original} {
+				h.store.storeNode(next)
+				h.commitTo(replica)
+				for name, watchers := range replica.watchers {
+					if replica.buildUpdate(t.Context(), watchers[0]) == nil {
+						skippedCount++
+					}
+					fresh := newWatcher(name, watchers[0].role, controlclient.WatchRequest{})
+					replica.buildUpdate(t.Context(), fresh)
+					require.True(t, maps.Equal(fresh.sentNodes, watchers[0].sentNodes), "the view of %s after %+v", name, next)
+				}
+			}
+		}
+		require.Greater(t, skippedCount, 3*600/2, "most changes concern no view but the gateway's")
+	})
+}
+
+func TestWatchSendsARequestedRevisionOnceTheReplicaHasIt(t *testing.T) {
+	runHarness(t, 1, 0, 0, func(t *testing.T, h *harness) {
+		replica, w := newReplica(nil, &rpc.Revocations{}, nil), newWatcher("detect-0", cluster.RoleDetect, controlclient.WatchRequest{})
+		require.False(t, replica.requestRevision(w.name, 1))
+		replica.watchers[w.name] = []*watcher{w}
+		h.store.markChanged(headerKey)
+		h.commitTo(replica)
+		require.True(t, replica.buildUpdate(t.Context(), w).Snapshot)
+
+		revision := h.store.markChanged(headerKey)
+		require.True(t, replica.requestRevision(w.name, revision))
+		<-w.wake
+		require.Nil(t, replica.buildUpdate(t.Context(), w))
+		h.commitTo(replica)
+		require.Len(t, w.wake, 1)
+		require.Equal(t, revision, replica.buildUpdate(t.Context(), w).Revision)
+		require.Nil(t, replica.buildUpdate(t.Context(), w))
+	})
+}
+
+func TestFollowersServeOnlyTheRecordAndDetectNodesOfALargeCluster(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		replica := newReplica(nil, &rpc.Revocations{}, nil)
+		listAddresses := func(role cluster.Role) map[string]bool {
+			h.commitTo(replica)
+			addresses := map[string]bool{}
+			for index := range 20 {
+				heartbeat := &controlclient.Heartbeat{Name: fmt.Sprint(role, index), CallerRole: role}
+				addresses[replica.published.Load().chooseWatchAddress(heartbeat, h.monitor)] = true
+			}
+			return addresses
+		}
+		for index := range 5 {
+			name := fmt.Sprint("control-", index)
+			h.store.storeNode(cluster.Node{Name: name, Address: name, Role: cluster.RoleControl, State: cluster.NodeActive})
+		}
+		require.Equal(t, map[string]bool{"": true}, listAddresses(cluster.RoleRecord))
+		for index := range largeClusterNodeCount {
+			h.store.storeNode(cluster.Node{Name: fmt.Sprint(index), Role: cluster.RoleDetect})
+		}
+		h.monitor.stalledVoters.Store([]string{"control-3"})
+		h.store.storeNode(cluster.Node{Name: "control-4", Role: cluster.RoleControl, State: cluster.NodeActive, DownSince: 1})
+		require.Equal(t, map[string]bool{"control-1": true, "control-2": true}, listAddresses(cluster.RoleRecord))
+		require.Equal(t, map[string]bool{"": true}, listAddresses(cluster.RoleCapture))
+	})
+}
