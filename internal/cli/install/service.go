@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/subprocess"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 )
@@ -118,7 +119,7 @@ func (l Layout) startProcess(ctx context.Context, executable string, role cluste
 		}
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(owner.userID), Gid: uint32(owner.groupID)}
 	}
-	return command, command.Start()
+	return command, subprocess.StartWithTimerSlack(command, node.GetTimerSlack(role))
 }
 
 func (l Layout) stopNode(ctx context.Context, role cluster.Role) error {

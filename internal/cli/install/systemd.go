@@ -2,6 +2,7 @@ package install
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/faircam/faircam/deploy"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/enrollment"
+	"github.com/faircam/faircam/internal/cluster/node"
 )
 
 const (
@@ -32,6 +35,9 @@ func getUnitName(role cluster.Role) string { return "faircam@" + string(role) + 
 // buildUnitFiles returns the content of the files that belong in unitDirectory, by relative path.
 func buildUnitFiles(executable string) map[string]string {
 	files := map[string]string{getUnitName(cluster.RoleCapture) + ".d/ordering.conf": captureOrdering}
+	for _, role := range enrollment.AllRoles {
+		files[getUnitName(role)+".d/timer-slack.conf"] = fmt.Sprintf("[Service]\nTimerSlackNSec=%d\n", node.GetTimerSlack(role))
+	}
 	if executable != packagedExecutable || !fileExists(packagedUnitPath) {
 		quoted := strings.ReplaceAll(strconv.Quote(executable), "%", "%%")
 		files[unitTemplateName] = strings.Replace(deploy.SystemdUnit, packagedExecutable, quoted, 1)

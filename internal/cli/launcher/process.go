@@ -16,9 +16,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 )
 
-// nodeTimerSlack equals TimerSlackNSec= in the systemd unit.
-const nodeTimerSlack = 500 * time.Microsecond
-
 const (
 	pollInterval = 50 * time.Millisecond
 	stopTimeout  = 10 * time.Second
@@ -76,7 +73,7 @@ func (n *Node) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), n.environment...)
 	subprocess.BindToParent(command)
-	if err := subprocess.StartWithTimerSlack(command, nodeTimerSlack); err != nil {
+	if err := subprocess.StartWithTimerSlack(command, node.GetTimerSlack(n.Role)); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
 	started := &process{Process: command.Process, exited: make(chan struct{})}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/parallelism"
 	"github.com/faircam/faircam/internal/base/tick"
@@ -26,6 +27,20 @@ const InterruptHostSignal = syscall.SIGUSR1
 // HostedRoles can run in the process of a capture node. That saves about a third of a converged machine's CPU time, and
 // makes the nodes fail together (journal/shared-process.md).
 var HostedRoles = []cluster.Role{cluster.RoleRecord, cluster.RoleDetect}
+
+// GetTimerSlack returns the timer slack with which a role's process is started. The Go runtime's monitor thread wakes
+// once per slack while any goroutine runs. The roles that work in ticks need no finer timers (journal/shared-tick.md).
+func GetTimerSlack(role cluster.Role) time.Duration {
+	if worksInTicks(role) {
+		return 2 * time.Millisecond
+	}
+	return 500 * time.Microsecond
+}
+
+// worksInTicks excludes control nodes and gateways, whose clients send bursts of requests at any time.
+func worksInTicks(role cluster.Role) bool {
+	return role != cluster.RoleControl && role != cluster.RoleGateway
+}
 
 // Spec is one node of a process.
 type Spec struct {
@@ -63,8 +78,7 @@ func Run(ctx context.Context, host Spec, hosted ...Spec) error {
 	processContext, stopProcessTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopProcessTasks()
 	go manageMemory(processContext)
-	// The clients of control nodes and gateways send bursts of requests, which must not start on one thread.
-	if role := host.Config.Role; role != cluster.RoleControl && role != cluster.RoleGateway {
+	if worksInTicks(host.Config.Role) {
 		go shared.governor.Run(processContext)
 	}
 	if len(hosted) == 0 {
