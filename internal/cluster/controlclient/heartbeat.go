@@ -11,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -107,7 +108,11 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		} else if sender.registered == nil || !c.env.Clock.IsSynchronized() {
 			delay = heartbeatRetryDelay
 		}
-		if !concurrency.Sleep(ctx, delay-time.Since(start)) {
+		// A heartbeat may be early, to share a wakeup with the other periodic work of the process.
+		if delay -= time.Since(start); err == nil && sender.registered != nil {
+			delay = min(delay, tick.GetDelay(GetHeartbeatInterval(c.role)))
+		}
+		if !concurrency.Sleep(ctx, delay) {
 			return
 		}
 	}

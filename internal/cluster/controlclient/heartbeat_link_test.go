@@ -86,15 +86,15 @@ func (f *fakeControl) getWatchCounts() [2]int64 {
 }
 
 func TestHeartbeatsUseTheLinkFromClusterVersion3On(t *testing.T) {
-	for version, expectedCallCount := range map[int]int64{0: 10, cluster.FormatVersion3: 0} {
+	for version, callsPerHeartbeat := range map[int]int64{0: 1, cluster.FormatVersion3: 0} {
 		clocktest.Run(t, func(t *testing.T) {
 			control := &fakeControl{clusterVersion: version}
 			control.connect(t)
 			control.heartbeatCount.Store(0)
 			control.callCount.Store(0)
 			time.Sleep(10 * time.Second)
-			require.EqualValues(t, 10, control.heartbeatCount.Load())
-			require.Equal(t, expectedCallCount, control.callCount.Load())
+			require.InDelta(t, 10, control.heartbeatCount.Load(), 1)
+			require.Equal(t, callsPerHeartbeat*control.heartbeatCount.Load(), control.callCount.Load())
 		})
 	}
 }

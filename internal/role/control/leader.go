@@ -118,10 +118,10 @@ func (l *leader) runWriter(ctx context.Context) error {
 			err = l.executeBatch(ctx, first)
 		case <-l.monitor.changed:
 			l.controller.members.reconcileNodes()
-			err = l.commitVerdicts(ctx)
+			err = l.executeBatch(ctx, nil)
 		case <-l.monitor.checked:
 			l.controller.owners.runPlanner()
-			err = l.commitVerdicts(ctx)
+			err = l.executeBatch(ctx, nil)
 		case <-ticker.C:
 			l.controller.runMaintenance()
 			if err = l.commitChanges(ctx); err == nil {
@@ -167,6 +167,9 @@ func (l *leader) loadState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := l.replica.member.ClearSpaceAlarms(ctx); err != nil {
+		return err
+	}
 	config := l.config
 	l.unsharedCameraIDs = map[string]struct{}{}
 	config.controlGeneration = l.manager.GetGeneration().Number
@@ -182,25 +185,24 @@ func (l *leader) loadState(ctx context.Context) error {
 	return nil
 }
 
-// executeBatch applies first and the requests queued behind it, and answers them after one commit.
+// executeBatch completes the open transaction with the monitor's news, first, which may be nil, and the queued requests, and
+// answers those after one commit. During a failover, none of them waits for a commit of the others.
 func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error {
-	var batch []*pendingRequest
-	for pending, start := first, time.Now(); pending != nil; {
-		// An abandoned request must not take effect after its caller's later ones.
-		pending.response.Err = controlclient.ErrUnavailable
-		if pending.ctx.Err() == nil {
-			pending.response = l.controller.executeRequest(pending.request)
-		}
-		batch, pending = append(batch, pending), nil
-		if len(l.requests) > 0 && max(len(batch), len(l.controller.store.changedKeys)) < maxBatchSize &&
-			time.Since(start) < maxBatchDuration {
-			pending = <-l.requests
-		}
+	if takeSignal(l.monitor.changed) {
+		l.controller.members.reconcileNodes()
 	}
+	if takeSignal(l.monitor.checked) {
+		l.controller.owners.runPlanner()
+	}
+	hasVerdicts := len(l.controller.store.changedKeys) > 0
+	batch := l.executeRequests(first)
 	var err error
-	if len(l.controller.store.changedKeys) == 0 {
+	// A leader that can send but not receive sees every node fail, and its successor would commit that proposal. So it
+	// first proves that it still receives from a quorum, as it does for a read.
+	if hasVerdicts || len(batch) > 0 && len(l.controller.store.changedKeys) == 0 {
 		err = l.confirmLeadership(ctx)
-	} else {
+	}
+	if err == nil {
 		err = l.commitChanges(ctx)
 	}
 	for _, pending := range batch { // Raft checks no revocation, but refuses a removed member.
@@ -218,21 +220,37 @@ func (l *leader) executeBatch(ctx context.Context, first *pendingRequest) error 
 	return err
 }
 
+// executeRequests applies first, which may be nil, and queued requests until the batch is full.
+func (l *leader) executeRequests(first *pendingRequest) (batch []*pendingRequest) {
+	for start, pending := time.Now(), first; ; pending = nil {
+		if pending == nil {
+			if len(l.requests) == 0 || max(len(batch), len(l.controller.store.changedKeys)) >= maxBatchSize ||
+				time.Since(start) >= maxBatchDuration {
+				return batch
+			}
+			pending = <-l.requests
+		}
+		// An abandoned request must not take effect after its caller's later ones.
+		pending.response.Err = controlclient.ErrUnavailable
+		if pending.ctx.Err() == nil {
+			pending.response = l.controller.executeRequest(pending.request)
+		}
+		batch = append(batch, pending)
+	}
+}
+
+func takeSignal(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
 func isNodeRevocation(pending *pendingRequest) bool {
 	document := pending.request.PutDocument
 	return document != nil && document.Kind == controlclient.NodeRevocationKind && pending.response.Err == nil
-}
-
-// commitVerdicts first proves that this leader still receives from a quorum. A leader that can send but
-// not receive sees every node fail, and its successor would commit that proposal.
-func (l *leader) commitVerdicts(ctx context.Context) error {
-	if len(l.controller.store.changedKeys) == 0 {
-		return nil
-	}
-	if err := l.confirmLeadership(ctx); err != nil {
-		return err
-	}
-	return l.commitChanges(ctx)
 }
 
 func (l *leader) confirmLeadership(ctx context.Context) error {

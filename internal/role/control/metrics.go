@@ -31,6 +31,13 @@ func newMetrics(s *server) *metrics {
 			}
 			return 1
 		})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "database_bytes", Help: "Size of the etcd member's database file."},
+		func() float64 {
+			if replica := s.replica.Load(); replica != nil {
+				return float64(replica.member.GetDatabaseBytes())
+			}
+			return 0
+		})
 	return &metrics{
 		heartbeats:     newCounter("heartbeats_total", "Heartbeats received as the leader.").WithLabelValues(),
 		watchMessages:  newCounter("watch_messages_total", "Messages sent to the views of nodes.").WithLabelValues(),

@@ -31,8 +31,7 @@ import (
 const (
 	// peerServerName is only in the certificates that control nodes issue for their own peer port.
 	peerServerName = "peer.control.faircam.internal"
-	// MaxTransactionKeys is the largest number of keys that one Commit may change.
-	MaxTransactionKeys  = 1 << 17
+	// maxTransactionBytes bounds one Commit. etcd limits the number of its keys only at the client port.
 	maxTransactionBytes = 256 << 20
 	// leaderTransferTimeout bounds the transfer of leadership when a member stops.
 	leaderTransferTimeout = time.Second
@@ -84,7 +83,9 @@ func startMember(env *node.Env, config Config, start memberOptions) (*Member, er
 	options.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.PeerListen}}
 	options.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: config.PeerAdvertise}}
 	options.ListenClientUrls, options.AdvertiseClientUrls = nil, nil
-	options.MaxTxnOps, options.MaxRequestBytes, options.QuotaBackendBytes = MaxTransactionKeys, maxTransactionBytes, 8<<30
+	// etcd's quota counts the free pages of its file too, and refuses every later write once it is reached, including the
+	// one that prunes epochs. The limits of the control state bound the size instead.
+	options.MaxRequestBytes, options.QuotaBackendBytes = maxTransactionBytes, -1
 	options.AutoCompactionMode, options.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
 	// Entries are batches of up to a few megabytes, so etcd's default counts would hold gigabytes.
 	options.SnapshotCount, options.SnapshotCatchUpEntries = 1000, 100

@@ -120,3 +120,21 @@ func (m *Member) readAll(ctx context.Context, apply func(Changes) error) (int64,
 	}
 	return changes.Revision, apply(changes)
 }
+
+// ClearSpaceAlarms lets a database that has reached the quota of an earlier release accept writes again.
+func (m *Member) ClearSpaceAlarms(ctx context.Context) error {
+	for _, alarm := range m.server.Alarms() {
+		if alarm.Alarm != etcdserverpb.AlarmType_NOSPACE {
+			continue
+		}
+		if _, err := m.server.Alarm(ctx, &etcdserverpb.AlarmRequest{
+			Action: etcdserverpb.AlarmRequest_DEACTIVATE, MemberID: alarm.MemberID, Alarm: alarm.Alarm,
+		}); err != nil {
+			return fmt.Errorf("clear etcd's space alarm: %w", err)
+		}
+	}
+	return nil
+}
+
+// GetDatabaseBytes returns the size of the member's database file.
+func (m *Member) GetDatabaseBytes() int64 { return m.server.Backend().Size() }
