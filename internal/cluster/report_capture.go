@@ -21,6 +21,10 @@ type CaptureReport struct {
 	MaxRecordingLag      time.Duration `cbor:"MaxRecordingLag"`
 	IngestBytesPerSecond float64       `cbor:"IngestBytesPerSecond"`
 	SpoolBytes           int64         `cbor:"SpoolBytes"`
+	// CPUWait is the process's recent mean wait for a CPU, and ShedFraction the part of its optional work that it omits
+	// for lack of one (package cpupressure).
+	CPUWait      time.Duration `cbor:"CPUWait,omitempty"`
+	ShedFraction float64       `cbor:"ShedFraction,omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string `cbor:"SlowRecordNodes"`
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.

@@ -52,7 +52,7 @@ func TestGovernorBoundsTheBacklogAndUsesTheSpareCPU(t *testing.T) {
 func TestOnePauseIsNoLongShortage(t *testing.T) {
 	var monitor Monitor
 	monitor.addSample(time.Minute)
-	for range 10 {
+	for range smoothingCount {
 		monitor.addSample(0)
 	}
 	require.Less(t, monitor.GetMeanWait(), MinContendedWait)

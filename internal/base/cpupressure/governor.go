@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// MinContendedWait is the mean wait above which a process competes for its CPUs.
-	MinContendedWait = 3 * time.Millisecond
+	MinContendedWait = 1500 * time.Microsecond
 
 	// These are the times in which the headroom passes its whole range.
 	decreaseDuration          = 750 * time.Millisecond
