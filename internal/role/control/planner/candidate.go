@@ -71,13 +71,11 @@ var (
 	// It serves one failure domain at a time, so silence that the leader's network causes cannot double every session.
 	silenceSearch    = search{maxRank: rankImpaired}
 	lateCameraSearch = search{maxRank: rankUnproven, hasBudget: (*State).hasSingleBudget}
+	reliefSearch     = search{maxRank: rankHealthy, isPlanned: true, hasBudget: (*State).canRefill}
 )
 
-// reportsSessions is false for a node of the previous release, whose trials cannot be observed.
-func (n *node) reportsSessions() bool { return n.Capacity.SetupSlotCount > 0 }
-
 func (s *State) hasDrainBudget(n *node) bool {
-	return !n.reportsSessions() || n.evacuationTrialCount < evacuationTrialsPerSlot*n.Capacity.SetupSlotCount
+	return n.evacuationTrialCount < evacuationTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
 }
 
 func (s *State) hasEvacuationBudget(n *node) bool {
@@ -141,10 +139,16 @@ func (s *State) chooseNode(c *camera, parameters search) (best *node) {
 
 // prefers reports whether a is better than b, which has the same rank.
 func (p search) prefers(a, b *node) bool {
-	if !p.isPlanned && a.getTrialsPerSlot() != b.getTrialsPerSlot() {
-		return a.getTrialsPerSlot() < b.getTrialsPerSlot()
+	if !p.isPlanned && a.estimateSetupTime() != b.estimateSetupTime() {
+		return a.estimateSetupTime() < b.estimateSetupTime()
 	}
 	return a.utilization < b.utilization
+}
+
+// estimateSetupTime returns when the node would finish one more session setup, in setups of the median node's slot.
+func (n *node) estimateSetupTime() float64 {
+	return float64(n.evacuationTrialCount+n.singleTrialCount+1) * max(n.slowdown, 1) /
+		float64(max(n.Capacity.SetupSlotCount, 1))
 }
 
 // chooseBalanced returns, among the eligible nodes whose utilization is close to that of best, the one with the fewest
@@ -162,10 +166,6 @@ func (s *State) chooseBalanced(best *node, site *site, isEligible func(*node) bo
 		}
 	}
 	return best
-}
-
-func (n *node) getTrialsPerSlot() float64 {
-	return float64(n.evacuationTrialCount+n.singleTrialCount) / float64(max(n.Capacity.SetupSlotCount, 1))
 }
 
 func (s *site) getLoad(n *node) float64 { return float64(s.cameraCounts[n]) / n.getWeight() }

@@ -51,7 +51,8 @@ type nodeHealth struct {
 	// sessions has the zero value, which is timely, for a camera that the report omits.
 	sessions    map[*camera]cluster.SessionReport
 	lateCameras []*camera // among those that it owns
-	maxWait     time.Duration
+	// maxWait is the longest StorageWait among those, and maxSettledWait omits the ones that have just moved.
+	maxWait, maxSettledWait time.Duration
 	// lateShare excuses the node's peers. ownLateShare accuses the node, so it omits the cameras at their session limit.
 	lateShare, ownLateShare float64
 	// holdsVideo is true while the node is late in storing the video of a camera that it no longer owns.
@@ -63,16 +64,17 @@ type nodeHealth struct {
 	lastComparableAnalysis time.Time
 
 	isDead, isSilent, isFailing, isLeaving bool
-	// isLate is true while the node is failing because of its video.
-	isLate bool
+	// isLate is true while the node is failing because of its video, and isReceivingLate while it receives a camera late
+	// that another node may not.
+	isLate, isReceivingLate bool
 	// lacksDetector is true while only this node has no usable detect node.
 	lacksDetector     bool
 	diedAt, revivedAt time.Time
-	// overloadedAt is when the node was last late both with its heartbeats and with its video.
+	// overloadedAt is when the node was last late with its video, and either short of CPU or late with its heartbeats.
 	overloadedAt time.Time
-	// isEvacuating is true from the first trial that a failing node loses until its last has ended.
+	// isEvacuating is true from the trial that shows that a failing node can keep no camera, until its last has ended.
 	isEvacuating bool
-	// isLimited is true from then until it has been refilled, one camera at a time.
+	// isLimited is true from the first camera that it loses for lack of capacity until it has been refilled, one camera at a time.
 	isLimited bool
 	// backoff delays the refill after a lost trial, a death or a restart.
 	backoff retryBackoff
@@ -135,11 +137,6 @@ func isReceiveLate(session cluster.SessionReport) bool {
 // camera loads no uplink, and says nothing about a fault of its site that begins later.
 func isOffline(session cluster.SessionReport) bool {
 	return session.ReceiveDelay > recentWindow && (!session.IsConnected || session.IsSilent)
-}
-
-func (s *State) isStorageLate(session cluster.SessionReport) bool {
-	c := s.cameras[session.Camera]
-	return session.StorageWait > s.waitLimit && s.now.Sub(c.lackedQuorumAt) > recentWindow && s.now.After(c.quorumUnknownAt)
 }
 
 // findCamerasWithoutQuorum sets lackedQuorumAt. A record node has failed once it is down or most capture nodes cannot
@@ -205,6 +202,7 @@ func (s *State) assessNodes(reports map[string]Report) {
 	}
 	s.detectOverload()
 	s.detectSilence()
+	s.measureCapacities()
 	// An idle node has no delays, so it would make the others look late.
 	loaded := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
 		return !n.isAlive() || len(n.cameras) == 0 || n.report.Capture == nil
@@ -233,7 +231,7 @@ func (s *State) readReport(n *node, report Report) {
 	}
 	n.isLeaving = n.State != cluster.NodeActive || report.Stopping
 	previous := n.sessions
-	n.report, n.sessions, n.maxWait, n.holdsVideo = report, nil, 0, false
+	n.report, n.sessions, n.maxWait, n.maxSettledWait, n.holdsVideo = report, nil, 0, 0, false
 	if report.Capture != nil && len(report.Capture.Sessions) > 0 && !n.isDead {
 		n.sessions = make(map[*camera]cluster.SessionReport, len(report.Capture.Sessions))
 		for _, session := range report.Capture.Sessions {
@@ -241,6 +239,14 @@ func (s *State) readReport(n *node, report Report) {
 			case c == nil:
 			case c.owner == n:
 				n.sessions[c], n.maxWait = session, max(n.maxWait, session.StorageWait)
+				c.storagePeak.addWait(session.StorageWait, report.ReceivedAt)
+				c.receivePeak.addWait(session.ReceiveDelay, report.ReceivedAt)
+				if !isReceiveLate(previous[c]) {
+					c.receiveLateSince = s.now
+				}
+				if !s.isRecovering(c) {
+					n.maxSettledWait = max(n.maxSettledWait, session.StorageWait)
+				}
 			default:
 				n.sessions[c] = session
 			}
@@ -270,7 +276,8 @@ func (s *State) detectOverload() {
 		if n.report.Capture == nil || s.now.Sub(n.report.ReceivedAt) > maxSilenceLimit {
 			continue
 		}
-		if max(n.gaps.get(), n.report.Silence) > minSilenceLimit &&
+		lacksResource := n.report.Capture.ShedFraction > 0 || max(n.gaps.get(), n.report.Silence) > minSilenceLimit
+		if lacksResource &&
 			slices.ContainsFunc(n.report.Capture.Sessions, func(session cluster.SessionReport) bool {
 				return session.StorageWait > minLateStorageWait || session.IsConnected && isReceiveLate(session)
 			}) {
@@ -353,20 +360,21 @@ func (s *State) findLateCameras() {
 	}
 	for _, n := range s.nodes {
 		var lateBitrate, ownLateBitrate int64
-		n.lateCameras = n.lateCameras[:0]
+		n.lateCameras, n.isReceivingLate = n.lateCameras[:0], false
 		for c, session := range n.sessions {
-			if c.owner != n || s.now.Sub(c.releasedAt) < trialTimeout || !isReceiveLate(session) && !s.isStorageLate(session) {
+			if c.owner != n || s.now.Sub(c.releasedAt) < trialTimeout || !isReceiveLate(session) && !s.isStorageLate(c, session) {
 				continue
 			}
 			n.lateCameras = append(n.lateCameras, c)
+			n.isReceivingLate = n.isReceivingLate || isReceiveLate(session) && !c.isAtFault
 			if isReceiveLate(session) && !c.isAtFault && !isOffline(session) {
 				c.site.lateBitrate += c.getBitrate()
 				c.site.lateBitrates[n] += c.getBitrate()
 			}
-			if !c.isAtFault || s.isStorageLate(session) {
+			if !c.isAtFault || s.isStorageLate(c, session) {
 				lateBitrate += c.getBitrate()
 			}
-			if !c.isAtFault && !session.MayBeAtSessionLimit || s.isStorageLate(session) {
+			if !c.isAtFault && !session.MayBeAtSessionLimit || s.isStorageLate(c, session) {
 				ownLateBitrate += c.getBitrate()
 			}
 		}

@@ -1,13 +1,16 @@
 // Package planner decides which capture node records each camera.
 //
 // Plan is the only procedure that changes an owner. It does no I/O, reads no clock and starts no goroutine, so equal
-// states, reports and times give equal results. It does not diagnose causes. It relies on three mechanisms:
+// states, reports and times give equal results. It relies on five mechanisms:
 //
 //  1. A node is compared with its peers, so a fault that they share moves nothing, and nor does an overload of
 //     most of them (health.go).
 //  2. A move is tested first: a candidate receives the camera beside the owner, and takes over only if it is timely
-//     (trial.go). Only the cameras of a dead node move without a trial.
-//  3. Trials are limited by each candidate's setup slots (candidate.go), and repetitions by backoffs (backoff.go).
+//     (trial_state.go). Only a node that is dead, has restarted or is leaving loses a camera without a won trial, and so
+//     does the late owner of a camera that allows one session.
+//  3. A late camera moves only when its recording lag is at risk and its owner is not catching up (tolerance.go).
+//  4. A node gets cameras by its measured CPU pressure, and not only by its declared capacity (capacity.go).
+//  5. Trials are limited by each candidate's setup slots (candidate.go), and repetitions by backoffs (backoff.go).
 //
 // journal/planner.md has the measurements and the rejected designs.
 package planner
@@ -66,6 +69,7 @@ func Plan(state *State, reports map[string]Report, now time.Time) []Change {
 	if !state.isOverloaded {
 		state.testLateCameras(false)
 		state.testLateCameras(true)
+		state.relieveShortNodes()
 		state.rebalanceNodes()
 	}
 	return state.takeChanges()
@@ -112,6 +116,9 @@ func (s *State) failOver(c *camera, parameters search) bool {
 		return false
 	}
 	s.moveCamera(c, successor, cluster.Move{Reason: cluster.MoveOwnerDead})
+	if c.move != nil {
+		s.failedOverAt = s.now
+	}
 	successor.evacuationTrialCount++ // The session setup is still ahead, so the next camera prefers another node.
 	return true
 }
@@ -149,7 +156,7 @@ func (s *State) evacuateNodes() {
 			case c.trial != nil && !c.trial.replacesStandby && (parameters.isPlanned || !c.hasVideoOnlyAtStandby()):
 				c.trial.purpose = purposeEvacuation
 			case c.trial != nil && !n.isFailing:
-			case n.isFailing && !n.isLeaving && !n.isSilent && c.evacuationBackoff.isActive(s.now):
+			case n.isFailing && !n.isLeaving && !n.isSilent && !s.needsEvacuationTrial(c):
 			case parameters.isPlanned && c.isCritical && !c.hasSoleWriter:
 				// The owner may be a promoted standby that has yet to store the video since a failure.
 			default:
@@ -160,6 +167,13 @@ func (s *State) evacuateNodes() {
 	}
 }
 
+// needsEvacuationTrial reports whether a camera of a failing node gets a trial now. A node that is late only with
+// storage may catch up again, so the cameras' own backoffs count too.
+func (s *State) needsEvacuationTrial(c *camera) bool {
+	n := c.owner
+	return !c.evacuationBackoff.isActive(s.now) && (n.isEvacuating || n.lacksDetector || n.isReceivingLate || s.isTrialDue(c))
+}
+
 // testLateCameras starts trials for the late cameras of the nodes that keep their other cameras. The call for
 // offline cameras comes second, so that they get only the budget that the others leave.
 func (s *State) testLateCameras(testsOfflineCameras bool) {
@@ -168,7 +182,7 @@ func (s *State) testLateCameras(testsOfflineCameras bool) {
 			continue
 		}
 		for _, c := range n.lateCameras {
-			if c.owner != n || c.trial != nil || c.backoff.isActive(s.now) || isOffline(n.sessions[c]) != testsOfflineCameras {
+			if c.owner != n || c.trial != nil || !s.isTrialDue(c) || isOffline(n.sessions[c]) != testsOfflineCameras {
 				continue
 			}
 			// A second session would add to the load of a site's congested uplink. A disconnected camera adds none.
@@ -210,7 +224,8 @@ func (s *State) moveCamera(c *camera, successor *node, move cluster.Move) {
 	s.setOwner(c, successor)
 	if predecessor != s.unassigned {
 		move.From, move.FirstKeyframe = predecessor.Name, successor.sessions[c].FirstKeyframe
-		c.move, c.movedAt = &move, s.now
+		c.move, c.movedAt, c.wasTolerated = &move, s.now, false
+		c.storagePeak, c.receivePeak = waitPeak{}, waitPeak{}
 	}
 	// A working predecessor keeps its session as the standby, so that the camera always has a second one.
 	if c.standby == successor && move.Reason.IsPlanned() {

@@ -36,7 +36,8 @@ func compareProjections(a, b *projection) int {
 // rebalanceNodes starts trials from the most to the least utilized nodes. A node that has been evacuated gets one
 // camera at a time, so that it shows its limit with the fewest late cameras.
 func (s *State) rebalanceNodes() {
-	if s.now.Sub(s.rebalancedAt) < minTrialDuration {
+	// A failover needs the CPUs and the leader.
+	if s.now.Sub(s.rebalancedAt) < minTrialDuration || s.now.Sub(s.failedOverAt) < recoveryDuration {
 		return
 	}
 	s.rebalancedAt = s.now
@@ -74,7 +75,7 @@ func (s *State) rebalanceNodes() {
 }
 
 func (s *State) canRefill(n *node) bool {
-	return n.rank <= rankUnproven && !n.backoff.isActive(s.now) && n.lateShare == 0 && !n.holdsVideo &&
+	return n.rank <= rankUnproven && n.hasSpareCPU && !n.backoff.isActive(s.now) && n.lateShare == 0 && !n.holdsVideo &&
 		s.hasSingleBudget(n) && (!n.isLimited || n.reserved.CameraCount == 0)
 }
 
@@ -107,8 +108,13 @@ func (s *State) chooseRefill(target *projection, ascending []*projection) (best 
 
 func (s *State) canRebalance(c *camera, target *node) bool {
 	keepsStandby := c.standby == nil || c.standby == target || s.areIndependent(c.standby, target)
+	return s.isMovable(c) && target.getRankFor(c) <= rankUnproven && keepsStandby
+}
+
+// isMovable reports whether c may move although it is not late.
+func (s *State) isMovable(c *camera) bool {
 	// A successor would not wait for this backlog, so the move would add an import to a storage outage.
 	hasBacklog := c.owner.sessions[c].StorageWait > trialTimeout
 	return c.mayRebalance && c.trial == nil && !c.isAtFault && !c.backoff.isActive(s.now) && c.site.lateBitrate == 0 &&
-		target.getRankFor(c) <= rankUnproven && keepsStandby && !hasBacklog
+		!hasBacklog
 }

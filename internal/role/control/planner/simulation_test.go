@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/cpupressure"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -89,6 +90,12 @@ type simulatedNode struct {
 	queue       []*simulatedSegment
 	setupFreeAt float64
 	isSaturated bool
+	// The node gets no CPU until stalledUntil.
+	stalledUntil float64
+	cpuWait      time.Duration
+	governor     cpupressure.Governor
+	// takeoverDuration is the time from becoming the owner until the previous epoch is sealed.
+	takeoverDuration float64
 
 	nextHeartbeat float64
 	inFlight      []heartbeat
@@ -200,15 +207,32 @@ func (s *simulation) runUntil(end float64) {
 			})
 		}
 		for _, n := range s.nodes {
-			if !n.isDown {
+			if !n.isDown && s.now >= n.stalledUntil {
 				s.storeVideo(n, s.receiveVideo(n, siteDemands))
 			}
+			s.measureCPUWait(n)
 			s.exchangeHeartbeats(n)
 		}
 		if step%2 == 0 && s.now > s.leaderElectedAt {
 			s.runLeader()
 		}
 	}
+}
+
+// measureCPUWait lets the wait grow with the node's CPU utilization.
+func (s *simulation) measureCPUWait(n *simulatedNode) {
+	utilization := min(n.computeRequiredCores()/n.cores, 0.95)
+	if s.now < n.stalledUntil {
+		utilization = 0.98
+	}
+	n.cpuWait += time.Duration(stepDuration * float64(toDuration(0.0005*utilization/(1-utilization))-n.cpuWait))
+}
+
+func (n *simulatedNode) computeRequiredCores() (cores float64) {
+	for _, session := range n.sessions {
+		cores += session.camera.mbps * (1.25*receiveCost + encodeCost)
+	}
+	return cores
 }
 
 func (s *simulation) runLeader() {
@@ -391,7 +415,7 @@ func (s *simulation) storeVideo(n *simulatedNode, usedCoreSeconds float64) {
 			session.segments = slices.DeleteFunc(session.segments, func(segment *simulatedSegment) bool {
 				return segment.end < s.now-10 || session.camera.storedAt[getSampleIndex(segment.end)-1] != 0
 			})
-		} else if s.now >= session.setUpAt && session.camera.site >= n.blockedSiteCount && !n.isDeaf {
+		} else if s.now >= max(session.setUpAt, session.writesFrom+n.takeoverDuration) && session.camera.site >= n.blockedSiteCount && !n.isDeaf {
 			n.queue = append(n.queue, session.segments[session.submittedCount:]...)
 			session.submittedCount = len(session.segments)
 		}
@@ -465,6 +489,9 @@ func (s *simulation) buildReport(n *simulatedNode) cluster.NodeReport {
 	if n.lacksDetector {
 		report.Analysis.UsableDetectCount = 0
 	}
+	isLate := len(n.queue) > 0 && s.now-n.queue[0].finishedAt > minLateStorageWait.Seconds()
+	report.Capture.CPUWait = n.cpuWait
+	report.Capture.ShedFraction = 1 - n.governor.UpdateHeadroom(toTime(s.now), n.cpuWait, isLate)
 	for _, session := range n.sessions {
 		if spec := &session.camera.stored.Spec; spec.Detector != cluster.DetectorMotion {
 			report.Analysis.LaneCounts[spec.Priority]++

@@ -38,14 +38,16 @@ type State struct {
 	// overdueDomain is the failure domain with the most nodes whose heartbeats are overdue, or "".
 	overdueDomain string
 	// resumedAt is when a node last returned while all were dead. The others then get time to return too.
-	resumedAt    time.Time
-	rebalancedAt time.Time
+	resumedAt time.Time
+	// failedOverAt is the latest move from a dead node.
+	failedOverAt, rebalancedAt time.Time
 }
 
 // node is a capture node.
 type node struct {
 	cluster.Node
 	nodeHealth
+	cpuCapacity
 	domain  string
 	cameras []*camera
 	// demand is that of cameras, and reserved that of the cameras for which the node is the candidate owner.
@@ -83,7 +85,12 @@ type camera struct {
 	isAtFault                  bool
 	backoff, evacuationBackoff retryBackoff
 	failedCandidate            *node // of the latest trial, if it was not timely
-	movedAt                    time.Time
+	// wasTolerated is true if the latest trial ended only because the owner was not late enough.
+	wasTolerated             bool
+	storagePeak, receivePeak waitPeak // at the current owner
+	// receiveLateSince is, while the owner receives the camera late, when that began.
+	receiveLateSince time.Time
+	movedAt          time.Time
 	// releasedAt is the latest move with ClosesFirst. For trialTimeout after it the camera is not late, because the
 	// owner's delay includes the refusals, and a candidate could take the only session before the owner does.
 	releasedAt time.Time

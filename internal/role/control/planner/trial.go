@@ -107,71 +107,10 @@ func (s *State) decideTrials() {
 	}
 }
 
-func (s *State) decideTrial(c *camera) {
-	t := c.trial
-	if t.startedAt.IsZero() {
-		t.startedAt = s.now
-	}
-	session, isReported := t.node.sessions[c]
-	ownerSession := c.owner.sessions[c]
-	// A camera whose delay varies must still be able to leave a working owner.
-	maxDelay := cluster.MaxTimelyDelay
-	if c.owner.isLeaving || t.replacesStandby {
-		maxDelay += ownerSession.ReceiveDelay
-	}
-	isReceiving := !t.node.reportsSessions() || session.IsConnected && session.ReceiveDelay < maxDelay
-	if !isReceiving {
-		t.receivingSince = time.Time{}
-	} else if t.receivingSince.IsZero() {
-		t.receivingSince = s.now
-	}
-
-	age := s.now.Sub(t.startedAt)
-	t.wasSilent = t.wasSilent || session.IsSilent && age >= trialTimeout-2*redialAllowance
-	switch {
-	case t.node.isDead || t.node.isLeaving && t.purpose != purposeReturn && (t.node != c.standby || c.owner.isLeaving):
-		s.setTrial(c, nil)
-		return
-	case age < minTrialDuration || t.node.isSilent:
-		return
-	}
-	needsOtherNode := isReceiveLate(ownerSession) && !ownerSession.IsBackpressured || c.lacksAnalysis()
-	isUsable := !t.node.isFailing && (t.node.maxWait <= maxCandidateStorageWait || needsOtherNode || t.replacesStandby) ||
-		c.owner.isLeaving
-	isTimely := isUsable && isReceiving && (session.FirstKeyframe != 0 || !t.node.reportsSessions())
-	// The move of a camera that nobody receives in time can lose nothing that the trial would save.
-	isUntestable := isReceiveLate(ownerSession) && !c.owner.isFailing
-	reason := s.getMoveReason(c)
-	switch {
-	case t.replacesStandby && (isTimely || c.standby != nil && c.standby.isLeaving && (isUntestable || session.IsRefused)):
-		s.setTrial(c, nil)
-		s.setStandby(c, t.node)
-	case !t.replacesStandby && reason != "" && isTimely:
-		s.commitTrial(c, cluster.Move{Reason: reason})
-	case !t.replacesStandby && reason == cluster.MoveDrain && isUntestable && s.mayLeaveUntested(c) &&
-		(c.failedCandidate != t.node || c.isAtFault || c.owner.report.Stopping):
-		s.commitUntestedMove(c, cluster.Move{Reason: reason})
-	case isUsable && session.IsRefused && s.mustCloseFirst(c):
-		s.commitUntestedMove(c, cluster.Move{Reason: s.getOwnerFault(c), ClosesFirst: true})
-		c.releasedAt = s.now
-	case age < trialTimeout || c.owner.isSilent:
-	case session.IsSilent && (!ownerSession.IsSilent || t.purpose == purposeEvacuation) && !t.node.isFailing &&
-		age < maxKeyframeWait:
-	case isReceiving && isReceiveLate(ownerSession) && s.now.Sub(t.receivingSince) < trialTimeout && t.wasSilent:
-	case isReceiving && !isTimely && (reason != "" || t.replacesStandby) && age < maxKeyframeWait:
-	default:
-		c.isAtFault = c.isAtFault || isReported && !isReceiving && isReceiveLate(ownerSession)
-		s.abortTrial(c, isReceiving)
-	}
-}
-
 // getMoveReason returns why c should move to a timely candidate, or "" if it should stay.
 func (s *State) getMoveReason(c *camera) cluster.MoveReason {
 	owner, t := c.owner, c.trial
-	session := owner.sessions[c]
-	confirmedAt := t.receivingSince.Add(redialAllowance)
-	isOwnerLate := s.isStorageLate(session) || c.lacksAnalysis() ||
-		isReceiveLate(session) && !t.receivingSince.IsZero() && owner.report.ReceivedAt.After(confirmedAt)
+	isOwnerLate := s.isStorageOverdue(c) || c.lacksAnalysis() || s.isReceiveOverdue(c)
 	switch {
 	case isOwnerLate || owner.isEvacuating && t.purpose == purposeEvacuation || owner.isLeaving:
 		return s.getOwnerFault(c)
@@ -189,7 +128,7 @@ func (s *State) getOwnerFault(c *camera) cluster.MoveReason {
 		return cluster.MoveDrain
 	case owner.isFailing || owner.isEvacuating:
 		return cluster.MoveOwnerFailing
-	case s.isStorageLate(owner.sessions[c]):
+	case s.isStorageLate(c, owner.sessions[c]):
 		return cluster.MoveStorageLate
 	default:
 		return cluster.MoveReceiveLate
@@ -204,7 +143,7 @@ func (s *State) mustCloseFirst(c *camera) bool {
 		return false
 	}
 	return s.mayLeaveUntested(c) || (session.IsConnected || !isReported) &&
-		(c.owner.isEvacuating && c.lacksAnalysis() || s.isStorageLate(session) ||
+		(c.owner.isEvacuating && c.lacksAnalysis() || s.isStorageOverdue(c) ||
 			(c.owner.isFailing || c.owner.isEvacuating) && isReceiveLate(session))
 }
 
@@ -218,8 +157,9 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 		owner.backoff.extend(s.now, nodeBackoffRange)
 		c.backoff.extend(s.now, cameraBackoffRange)
 		// A refused session does not show that another node would do better.
-		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.isStorageLate(owner.sessions[c])) {
-			owner.isEvacuating, owner.isLimited = true, true
+		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.isStorageOverdue(c)) {
+			isWithinTolerance := s.isStorageOverdue(c) && owner.sessions[c].StorageWait <= maxStorageTolerance
+			owner.isEvacuating, owner.isLimited = owner.isEvacuating || !isWithinTolerance, true
 		}
 		owner.rank = s.computeRank(owner)
 	}
@@ -231,8 +171,11 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 	s.moveCamera(c, c.trial.node, move)
 }
 
-// abortTrial ends a trial that has not won. wasReceiving is true if only the owner's recovery prevented the move.
-func (s *State) abortTrial(c *camera, wasReceiving bool) {
+// abortTrial ends a trial that has not won. hasCandidateFailed is false if the candidate received the camera in time.
+func (s *State) abortTrial(c *camera, hasCandidateFailed bool) {
+	_, isReported := c.trial.node.sessions[c]
+	c.isAtFault = c.isAtFault || hasCandidateFailed && isReported && isReceiveLate(c.owner.sessions[c])
+	c.wasTolerated = !hasCandidateFailed
 	if c.trial.replacesStandby && c.standby != nil && c.standby.sessions[c].IsRefused {
 		c.refusalBackoff.extend(s.now, cameraBackoffRange)
 		s.setTrial(c, nil)
@@ -242,7 +185,7 @@ func (s *State) abortTrial(c *camera, wasReceiving bool) {
 	if c.trial.purpose == purposeReturn {
 		c.returnBackoff.extend(s.now, cameraBackoffRange)
 	}
-	if !wasReceiving {
+	if hasCandidateFailed {
 		c.failedCandidate = c.trial.node
 		if c.trial.purpose == purposeEvacuation {
 			c.evacuationBackoff.extend(s.now, cameraBackoffRange)

@@ -1,0 +1,127 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// stealCPU models virtual machines on shared hosts. Nine in ten have 2 to 3 times the CPU that their cameras need, and
+// the others 1.3 to 1.8 times. About every 10 s each one stalls, the slow ones for up to 900 ms.
+func (s *simulation) stealCPU(end float64) {
+	for index, n := range s.nodes {
+		factor, maxStall := 2+s.random.Float64(), 0.4
+		if index%10 == 1 {
+			factor, maxStall = 1.3+0.5*s.random.Float64(), 0.9
+		}
+		n.cores = factor * n.computeRequiredCores()
+		for at := 10 * s.random.Float64(); at < end; at += 2 + 8*s.random.ExpFloat64() {
+			duration := maxStall * s.random.Float64()
+			s.schedule(at, func() { n.stalledUntil = at + duration })
+		}
+	}
+}
+
+// countMoves counts the moves from start on whose reason is not cluster.MoveOwnerDead.
+func (s *simulation) countMoves(start float64) (count int) {
+	for _, c := range s.cameras {
+		for _, move := range c.moves {
+			if move.Time >= clock.FromStd(toTime(start)) && move.Reason != cluster.MoveOwnerDead {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func skipWithRaceDetector(t *testing.T) {
+	if hasRaceDetector() {
+		t.Skip("the simulation has one goroutine, and `make test` runs it again without -race")
+	}
+	t.Parallel()
+}
+
+func TestPlannerSettlesOnMachinesOfUnevenSpeed(t *testing.T) {
+	skipWithRaceDetector(t)
+	const minuteCount = 3
+	for seed := range *seedCount {
+		s := newSimulation(converged, seed, minuteCount*60, 0.05, false)
+		s.stealCPU(minuteCount * 60)
+		s.runUntil(minuteCount * 60)
+		result := s.computeOutcome()
+		t.Logf("seed %d: %+.3v, %d trials", seed, result, s.trialCount)
+		assert.LessOrEqual(t, result.moveCount, minuteCount*converged.cameraCount/1000)
+		assert.Less(t, result.otherLag, 5.0)
+		assert.Zero(t, result.otherLoss+result.criticalLoss)
+	}
+}
+
+func TestShareOfASlowMachineFollowsItsCapacity(t *testing.T) {
+	skipWithRaceDetector(t)
+	const settlingTime, duration = 60, 300
+	for seed := range *seedCount {
+		s := newSimulation(sixNodes, seed, duration, 0, false)
+		slow := s.nodes[0]
+		share, cores := s.countOwned(slow), slow.cores
+		slow.cores = 0.85 * slow.computeRequiredCores()
+		s.runUntil(duration)
+		result := s.computeOutcome()
+		t.Logf("seed %d: %+.3v, %d trials, %d of %d cameras remain", seed, result, s.trialCount, s.countOwned(slow), share)
+		assert.Greater(t, s.countOwned(slow), share/4)
+		assert.LessOrEqual(t, s.countMoves(settlingTime), 1)
+		assert.Less(t, result.otherLag, 5.0)
+
+		slow.cores = cores
+		s.growHistory(2 * duration)
+		s.runUntil(2 * duration)
+		assert.InEpsilon(t, share, s.countOwned(slow), 0.25, "the machine has recovered")
+	}
+}
+
+// growHistory lets the simulation run until end.
+func (s *simulation) growHistory(end float64) {
+	for _, c := range s.cameras {
+		c.storedAt = slices.Concat(c.storedAt, make([]float32, int(end-s.now)*samplesPerSecond))
+	}
+}
+
+// A third of the machines fail. The leader is slow, so that some successors need seconds for their takeovers.
+func TestLatenessFromAFailoverMovesNoCameraAgain(t *testing.T) {
+	skipWithRaceDetector(t)
+	const duration = 35
+	for seed := range *seedCount {
+		s := newSimulation(converged, seed, duration, 0, true)
+		s.runUntil(faultTime)
+		for index, n := range s.nodes {
+			n.cores, n.takeoverDuration = (2+s.random.Float64())*n.computeRequiredCores(), 0.5
+			if index%5 == 0 {
+				n.takeoverDuration = 4
+			}
+		}
+		faults["rack"](s, faultTime+1)
+		s.runUntil(duration)
+		t.Logf("seed %d: %+.3v, %d trials", seed, s.computeOutcome(), s.trialCount)
+		for _, c := range s.cameras {
+			assert.False(t, slices.ContainsFunc(c.moves, func(move cluster.Move) bool {
+				return isUnplanned(move) && move.Reason != cluster.MoveOwnerDead
+			}), "camera %s", c.stored.ID)
+		}
+		assert.Less(t, s.computeOutcome().otherLag, 5.0)
+	}
+}
+
+func TestFailoverGivesFewerCamerasToMachinesThatWaitForACPU(t *testing.T) {
+	skipWithRaceDetector(t)
+	s := newSimulation(converged, 1, 20, 0, true)
+	slow, fast := s.nodes[1], s.nodes[2]
+	slow.cores = 1.1 * slow.computeRequiredCores()
+	s.runUntil(15)
+	slowCount, fastCount := s.countOwned(slow), s.countOwned(fast)
+	faults["rack"](s, 15)
+	s.runUntil(17)
+	assert.Less(t, s.countOwned(slow)-slowCount, (s.countOwned(fast)-fastCount)*2/3)
+}
