@@ -1,7 +1,10 @@
 package videolog
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
@@ -14,6 +17,19 @@ var (
 	linksMetric = prometheus.NewDesc("faircam_replication_links",
 		"Links to record nodes, by state.", []string{"state"}, nil)
 )
+
+// newTakeoverHistogram returns the durations of takeovers. The rest of the phase "total" is the fence and the tail's copies.
+func newTakeoverHistogram(registry prometheus.Registerer) *prometheus.HistogramVec {
+	return promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "faircam_replication_takeover_seconds",
+		Help:    "Duration of takeovers (total), and of the calls to control that open an epoch or commit a seal.",
+		Buckets: []float64{0.01, 0.03, 0.1, 0.25, 0.5, 1, 2, 4, 8, 16},
+	}, []string{"phase"})
+}
+
+func (s *Sender) observeTakeoverPhase(phase string, start time.Time) {
+	s.takeoverSeconds.WithLabelValues(phase).Observe(time.Since(start).Seconds())
+}
 
 // senderCollector implements prometheus.Collector.
 type senderCollector struct{ *Sender }

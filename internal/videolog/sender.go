@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/base/tick"
@@ -40,16 +41,17 @@ type SenderStatus struct {
 
 // Sender writes the logs of one capture node's cameras. It is safe for concurrent use.
 type Sender struct {
-	env          videoenv.Environment
-	control      Control
-	client       *transport.Client
-	reader       *Reader
-	startedAt    time.Time
-	ctx          context.Context
-	cancel       context.CancelFunc
-	group        sync.WaitGroup
-	logLimit     rate.Sometimes
-	failureCount atomic.Uint64
+	env             videoenv.Environment
+	control         Control
+	client          *transport.Client
+	reader          *Reader
+	startedAt       time.Time
+	ctx             context.Context
+	cancel          context.CancelFunc
+	group           sync.WaitGroup
+	logLimit        rate.Sometimes
+	failureCount    atomic.Uint64
+	takeoverSeconds *prometheus.HistogramVec
 
 	remoteSpools sync.Map // *remoteSpool by camera
 	// unproposedImports has the epoch number of each camera's newest import, until startProposal.
@@ -66,7 +68,7 @@ type Sender struct {
 func NewSender(env videoenv.Environment, control Control, config SenderConfig) *Sender {
 	s := &Sender{
 		env: env, control: control, reader: NewReader(env, control), startedAt: time.Now(),
-		logLimit: rate.Sometimes{Interval: 5 * time.Second},
+		logLimit: rate.Sometimes{Interval: 5 * time.Second}, takeoverSeconds: newTakeoverHistogram(env.Metrics),
 	}
 	s.client = s.reader.client
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -51,6 +51,7 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 		openEpoch = r.control.OpenImportEpoch
 	}
 	r.startTask(func() {
+		defer r.observeTakeoverPhase("open_epoch", time.Now())
 		camera, epoch, err := openEpoch(r.ctx, id)
 		if err == nil && isImport {
 			r.markUnproposed(id, epoch)
@@ -62,6 +63,7 @@ func (r senderRuntime) OpenEpoch(id string, isImport bool, done func(cluster.Cam
 
 func (r senderRuntime) CommitSeal(camera string, epoch uint32, seal cluster.Seal, done func(cluster.Seal, error)) {
 	r.startTask(func() {
+		defer r.observeTakeoverPhase("commit_seal", time.Now())
 		var stored cluster.Seal
 		err := r.startProposal(camera, epoch, seal)
 		if err == nil {

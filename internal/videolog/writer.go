@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -33,6 +34,7 @@ type Writer struct {
 // TakeOver opens an epoch, and fences and seals the earlier ones. It retries until ctx ends, unless
 // control refuses because this node is not the camera's owner.
 func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOptions) (*Writer, error) {
+	defer s.observeTakeoverPhase("total", time.Now())
 	coreOptions := protocol.WriterOptions{IsInputOffline: options.IsInputOffline}
 	if options.OnAcknowledge != nil {
 		coreOptions.OnAcknowledge = func(header segment.Header, machines []string) {

@@ -113,6 +113,10 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 			if request.Recover != nil && !request.Recover.FromBackup {
 				return response, nil
 			}
+			// A takeover works from the response, and a busy leader's views can be seconds behind.
+			if isTakeoverStep(&request, &response) {
+				return response, nil
+			}
 			if err := c.waitForResult(ctx, &response); err != nil && request.getChangeTarget() != "" {
 				return Response{}, ErrUnavailable.WithMessage("the change is stored, but this gateway still shows the earlier " +
 					"value: read it through another gateway, and check this one's connection to the control nodes")
@@ -126,6 +130,15 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 			return Response{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}
+}
+
+// isTakeoverStep reports whether request has opened or sealed an epoch that is no import.
+func isTakeoverStep(request *Request, response *Response) bool {
+	if request.OpenEpoch == nil && request.CommitSeal == nil || len(response.Cameras) == 0 {
+		return false
+	}
+	epoch, found := response.Cameras[0].GetEpoch(response.EpochNumber)
+	return found && !epoch.Import
 }
 
 func (c *Client) callOnce(ctx context.Context, request Request) (Response, error) {

@@ -79,7 +79,7 @@ func (h *harness) advanceTime(duration time.Duration) {
 		time.Sleep(tickInterval)
 		for _, heartbeat := range h.running {
 			heartbeat.Time = clock.FromStd(time.Now())
-			h.monitor.recordHeartbeat(heartbeat)
+			h.monitor.recordHeartbeat(h.addTrialSessions(*heartbeat))
 		}
 		h.monitor.checkNodes()
 		if len(h.monitor.changed) > 0 {
@@ -123,4 +123,19 @@ func (h *harness) takeOverCameras() {
 
 func (h *harness) changeNodeState(name string, state cluster.NodeState) {
 	require.Nil(h.t, h.members.setNodeState(&controlclient.NodeStateRequest{Node: name, State: state}))
+}
+
+// addTrialSessions returns heartbeat with a timely session for each camera of which its node is the candidate or the
+// standby, unless the test has set its sessions.
+func (h *harness) addTrialSessions(heartbeat controlclient.Heartbeat) *controlclient.Heartbeat {
+	if heartbeat.Report.Capture != nil && heartbeat.Report.Capture.Sessions == nil {
+		report := *heartbeat.Report.Capture
+		for id, camera := range h.store.cameras {
+			if camera.Candidate == heartbeat.Name || camera.Standby == heartbeat.Name {
+				report.Sessions = append(report.Sessions, cluster.SessionReport{Camera: id, IsConnected: true, FirstKeyframe: 1})
+			}
+		}
+		heartbeat.Report.Capture = &report
+	}
+	return &heartbeat
 }

@@ -20,13 +20,13 @@ const stablePeriod = 10 * time.Second
 
 // nodeHealth is what the leader knows about a node from its heartbeats.
 type nodeHealth struct {
-	role         cluster.Role
-	machine      string
-	registration *cluster.Node // nil until this leader has heard from the node
-	incarnation  string
-	duplicate    duplicateState
-	report       cluster.NodeReport
-	reportedAt   time.Time
+	role            cluster.Role
+	machine, domain string
+	registration    *cluster.Node // nil until this leader has heard from the node
+	incarnation     string
+	duplicate       duplicateState
+	report          cluster.NodeReport
+	reportedAt      time.Time
 	// heardAt is the arrival of the latest echo: a heartbeat whose predecessor the node saw answered. A node that sends
 	// but does not receive cannot learn of its work, so its other heartbeats do not end its silence.
 	heardAt time.Time
@@ -40,7 +40,9 @@ type nodeHealth struct {
 	// healthySince is the last time at which the node started, returned or began to stop.
 	healthySince time.Time
 	// isSuspected is the planner's verdict for a capture node, and the monitor's own for any other.
-	isSuspected     bool
+	isSuspected bool
+	// hasDied means that this leader has seen the capture node fall silent.
+	hasDied         bool
 	wallClockOffset time.Duration
 	clockErrorBound time.Duration
 }
@@ -72,10 +74,13 @@ type monitor struct {
 	successors    []string        // capture nodes that can take the cameras of one that stops
 	hasPlanned    bool            // successors is unknown before
 	inactiveNodes map[string]bool // drained or leaving
-	samplingShare float64
-	slowMachine   string
-	checkedAt     time.Time
-	inboundLinks  []*inboundLink
+	// failedUnits has the time at which a capture node of each unit was last heard.
+	failedUnits        map[failureUnit]time.Time
+	failingRecordNodes map[string]bool
+	samplingShare      float64
+	slowMachine        string
+	checkedAt          time.Time
+	inboundLinks       []*inboundLink
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
 	resumedAt time.Time
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
@@ -113,8 +118,8 @@ func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
 		m.inactiveNodes[name] = node.State != cluster.NodeActive
 		if m.nodes[name] == nil {
 			m.nodes[name] = &nodeHealth{
-				role: node.Role, machine: node.Machine, heardAt: m.firstHeartbeatDue, isSuspected: node.DownSince != 0,
-				timeoutStart: m.getGracePeriodEnd(),
+				role: node.Role, machine: node.Machine, domain: node.Domain, heardAt: m.firstHeartbeatDue,
+				isSuspected: node.DownSince != 0, timeoutStart: m.getGracePeriodEnd(),
 			}
 		}
 	}
@@ -173,10 +178,15 @@ func (m *monitor) setCaptureConditions(getCondition func(name string) planner.No
 		condition := getCondition(name)
 		if condition.IsDead != health.isSuspected {
 			health.isSuspected, health.hasEchoed, isChanged = condition.IsDead, !condition.IsDead, true
+			health.hasDied = condition.IsDead
 		}
 		if condition.TakesCameras {
 			m.successors = append(m.successors, name)
 		}
+	}
+	if isChanged {
+		m.findFailedUnits()
+		m.suspectSilentNodes(m.checkedAt)
 	}
 	return isChanged
 }
@@ -266,6 +276,7 @@ func (m *monitor) registerNode(heartbeat *controlclient.Heartbeat) *nodeHealth {
 	}
 	if health.registration == nil || *health.registration != *registration {
 		health.registration, health.role, health.machine = registration, registration.Role, registration.Machine
+		health.domain = registration.Domain
 		concurrency.SendSignal(m.changed)
 	}
 	return health

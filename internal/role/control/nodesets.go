@@ -203,6 +203,6 @@ func (p *nodesetPolicy) isSettled(camera *cluster.Camera) bool {
 }
 
 func (p *nodesetPolicy) chooseNodeset(camera *cluster.Camera, writer string) []string {
-	subset := p.store.getLayout().getRecordSubset(writer)
+	subset := p.omitFailingNodes(p.store.getLayout().getRecordSubset(writer))
 	return p.store.load.ChooseNodeset(camera, writer, p.preferOldestVideo(subset), p.config.NodesetSize)
 }

@@ -32,7 +32,7 @@ func TestFailedOwnerIsScatteredAndRefilledGradually(t *testing.T) {
 		}
 		for _, camera := range h.store.cameras {
 			if latest, _ := camera.GetLatestEpoch(); len(camera.Epochs) > 1 {
-				expected := cluster.Move{From: "capture-0", Reason: cluster.MoveOwnerDead, Time: h.clock.Now()}
+				expected := cluster.Move{From: "capture-0", Reason: cluster.MoveOwnerDead, Time: h.clock.Now(), FirstKeyframe: 1}
 				require.Equal(t, expected, camera.LastMove)
 				require.False(t, latest.IsPlanned)
 			}

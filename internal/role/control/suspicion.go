@@ -49,10 +49,14 @@ func (m *monitor) suspectSilentNodes(now time.Time) {
 		return
 	}
 	for _, health := range m.nodes {
-		if health.role != cluster.RoleCapture && !health.isSuspected &&
-			health.getSilence(now) >= missedHeartbeatLimit*controlclient.GetHeartbeatInterval(health.role) {
+		if health.role == cluster.RoleCapture || health.isSuspected {
+			continue
+		}
+		timeout := missedHeartbeatLimit * controlclient.GetHeartbeatInterval(health.role)
+		if health.getSilence(now) >= timeout || m.isOverdueInFailedUnit(health, now) {
 			health.isSuspected = true
 			concurrency.SendSignal(m.changed)
 		}
 	}
+	m.updateFailingRecordNodes()
 }

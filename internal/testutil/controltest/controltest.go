@@ -7,9 +7,11 @@
 package controltest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,10 +119,36 @@ func (c *Cluster) Connect(t testing.TB, name string, role cluster.Role, clientOp
 	env := c.NewEnv(t, name, role, options...)
 	ctx, cancel := context.WithTimeout(t.Context(), connectTimeout)
 	defer cancel()
+	var connected atomic.Pointer[controlclient.Client]
+	if getReport := clientOptions.Report; role == cluster.RoleCapture {
+		clientOptions.Report = func() (report cluster.NodeReport) {
+			if getReport != nil {
+				report = getReport()
+			}
+			return addTrialSessions(report, name, connected.Load())
+		}
+	}
 	client, err := controlclient.Connect(ctx, env.GetControlEnvironment(), clientOptions)
 	require.NoError(t, err)
+	connected.Store(client)
 	t.Cleanup(client.Close)
 	return env, client
+}
+
+// addTrialSessions lets a fake capture node win its trials: it reports a timely session for each camera of which it is
+// the candidate or the standby, unless the test has set its sessions. client is nil until the node has connected.
+func addTrialSessions(report cluster.NodeReport, name string, client *controlclient.Client) cluster.NodeReport {
+	capture := *cmp.Or(report.Capture, &cluster.CaptureReport{})
+	if client == nil || capture.Sessions != nil {
+		return report
+	}
+	for _, camera := range client.ListCameras() {
+		if camera.Candidate == name || camera.Standby == name {
+			capture.Sessions = append(capture.Sessions, cluster.SessionReport{Camera: camera.ID, IsConnected: true, FirstKeyframe: 1})
+			report.Capture = &capture
+		}
+	}
+	return report
 }
 
 // PutCamera admits a 4 Mbit/s camera without analysis. Admission needs a capture node and two record

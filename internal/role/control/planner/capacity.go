@@ -24,8 +24,8 @@ type cpuCapacity struct {
 	meanCPUWait time.Duration
 	measuredAt  time.Time
 	// slowdown is the node's wait for a CPU over the median node's, from 1 to maxSlowdown. It is zero until measured.
-	slowdown    float64
-	hasSpareCPU bool
+	slowdown      float64
+	lacksSpareCPU bool
 	// shortSince is when the node last shed at most shortageShedFraction.
 	shortSince time.Time
 }
@@ -48,8 +48,8 @@ func (s *State) measureCapacities() {
 		if n.isLimited { // It is refilled up to its capacity, which the mean would show too late.
 			wait = max(wait, n.report.Capture.CPUWait)
 		}
-		n.hasSpareCPU = n.report.Capture.ShedFraction == 0 &&
-			wait <= max(cpupressure.MinContendedWait, time.Duration(slowCPUFactor*float64(median)))
+		n.lacksSpareCPU = n.report.Capture.ShedFraction > 0 ||
+			wait > max(cpupressure.MinContendedWait, time.Duration(slowCPUFactor*float64(median)))
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *State) rebalanceNodes() {
 }
 
 func (s *State) canRefill(n *node) bool {
-	return n.rank <= rankUnproven && n.hasSpareCPU && !n.backoff.isActive(s.now) && n.lateShare == 0 && !n.holdsVideo &&
+	return n.rank <= rankUnproven && !n.lacksSpareCPU && !n.backoff.isActive(s.now) && n.lateShare == 0 && !n.holdsVideo &&
 		s.hasSingleBudget(n) && (!n.isLimited || n.reserved.CameraCount == 0)
 }
 
