@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	probeInterval = 25 * time.Millisecond
+	probeInterval = 50 * time.Millisecond
 	// smoothingCount probes, about a second, make up the mean.
-	smoothingCount = 32
+	smoothingCount = 20
 	// maxSample keeps one pause of the process from counting as a long shortage.
 	maxSample = 100 * time.Millisecond
 )

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,6 +34,9 @@ func (m *Machine) DialContext(ctx context.Context, network, address string) (con
 	return connection, errors.Join(err, unix.Setns(int(original.Fd()), unix.CLONE_NEWNET))
 }
 
+// assignedCPUCount gives the limited machines their CPUs in turn, so that two share one only when all are taken.
+var assignedCPUCount atomic.Int64
+
 // restrictCPUs lets the processes use only count of this process's CPUs, or all when count is zero.
 func restrictCPUs(processIDs []int, count int) error {
 	var available, chosen unix.CPUSet
@@ -48,9 +52,9 @@ func restrictCPUs(processIDs []int, count int) error {
 	if count == 0 {
 		count = len(cpus)
 	}
-	// The offset keeps two limited machines from sharing a CPU in most cases.
+	offset := int(assignedCPUCount.Add(int64(count)))
 	for index := range count {
-		chosen.Set(cpus[(processIDs[0]+index)%len(cpus)])
+		chosen.Set(cpus[(offset+index)%len(cpus)])
 	}
 	for _, processID := range processIDs {
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID)) // another fault may have ended it

@@ -24,7 +24,7 @@ func (o *ownership) handleAcknowledgement(header segment.Header, machines []stri
 	o.counters.recordingLag.Observe(now.Sub(header.Start).Seconds())
 	o.counters.storagePhase.Observe(max(0, now.Sub(header.End).Seconds()))
 	o.publishSegment(header, machines, now)
-	if isPartial := o.backlog.acknowledgePart(header); isPartial {
+	if isPartial := o.backlog.acknowledgePart(header, now); isPartial {
 		o.importer.start(o.backlog)
 	}
 }

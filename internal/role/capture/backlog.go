@@ -249,7 +249,7 @@ func (b *backlog) recordWrite(entry *backlogSegment, part storedPart, appended *
 
 // acknowledgePart takes the header of an acknowledged segment. Its entry is settled if all of it is stored.
 // Otherwise the rest may belong in another gap.
-func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
+func (b *backlog) acknowledgePart(header segment.Header, now clock.Time) (isPartial bool) {
 	b.updateStates(func(entry *backlogSegment) segmentState {
 		part := entry.findWrite(header)
 		if part == nil {
@@ -257,7 +257,7 @@ func (b *backlog) acknowledgePart(header segment.Header) (isPartial bool) {
 		}
 		part.isAcknowledged = true
 		if entry.state == stateWriting {
-			b.budget.recordAcknowledgement(header.Size, time.Since(entry.appendedAt))
+			b.budget.recordAcknowledgement(header.Size, now.Sub(entry.finishedAt), time.Since(entry.appendedAt))
 		}
 		if part.to-part.from == len(entry.frames) || entry.state == stateSettled {
 			return stateSettled

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -24,7 +25,7 @@ func TestBudgetFollowsTheStorageLatency(t *testing.T) {
 	} {
 		var budget memoryBudget
 		for tick := range 20 {
-			budget.recordAcknowledgement(uint32(test.storageRate*tickInterval.Seconds()), test.latency)
+			budget.recordAcknowledgement(uint32(test.storageRate*tickInterval.Seconds()), test.latency, test.latency)
 			budget.updateWindow(ingestRate, testOrigin.Add(time.Duration(tick)*tickInterval))
 		}
 		require.InDelta(t, test.expectedBytes, budget.windowBytes.Load(), 1e6, name)
@@ -59,4 +60,18 @@ func TestFormerOwnerSpoolsVideoAboveTheBudgetAtOnce(t *testing.T) {
 		b.setState(stateOffered, hasState(statePending))
 		require.Equal(t, index >= 2, entry.isSpooling)
 	}
+}
+
+func TestBacklogThatDrainsIsNeitherSpooledNorLimitsTheWrites(t *testing.T) {
+	const ingestRate = 30 << 20
+	var budget memoryBudget
+	for now := clock.Time(0); now < clock.Time(3*time.Second); now = now.Add(tickInterval) {
+		budget.recordAcknowledgement(ingestRate/10, 1500*time.Millisecond, 100*time.Millisecond)
+		budget.updateWindow(ingestRate, now)
+	}
+	budget.waitingBytes.Store(2 * ingestRate)
+	require.False(t, budget.isExceeded())
+	budget.waitingBytes.Store(10 * ingestRate)
+	require.True(t, budget.isExceeded())
+	require.False(t, budget.isWindowFull())
 }

@@ -152,6 +152,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	defer stopWorkers()
 	workers.Go(func() { shared.encoder.run(workerContext) })
 	workers.Go(func() { shared.spool.run(workerContext) })
+	workers.Go(func() { cameras.shedder.monitor.Run(workerContext) })
 	workers.Go(func() { shared.saveRunTime(workerContext) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)

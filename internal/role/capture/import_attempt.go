@@ -84,7 +84,7 @@ func (a *importAttempt) importRun() error {
 	imported, err := epoch.Commit(ctx)
 	for _, info := range imported {
 		a.hasProgress = true
-		a.backlog.acknowledgePart(info.Header)
+		a.backlog.acknowledgePart(info.Header, a.env.Clock.Now())
 		a.counters.importedSegments.Add(1)
 		if gaps := a.backlog.gaps.Load(); gaps != nil {
 			gaps.publishFollowingGaps(info.End, a.publisher)

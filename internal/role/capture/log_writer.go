@@ -98,7 +98,7 @@ func (w *logWriter) findNextSegment() (next *backlogSegment, isReady bool) {
 	if next == nil || !isReady {
 		return next, false
 	}
-	return next, !w.budget.isExceeded() || w.backlog.findSegment(0, hasState(stateWriting)) == nil
+	return next, !w.budget.isWindowFull() || w.backlog.findSegment(0, hasState(stateWriting)) == nil
 }
 
 // writeSegment appends entry, or the first frames after it that follow the log.

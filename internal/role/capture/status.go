@@ -75,6 +75,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	if min(longestWait, now.Sub(lastAcknowledgement)) > nodeStallThreshold {
 		report.UnacknowledgedCount = report.CameraCount
 	}
+	s.shedLoad(pipelines, report, now)
 	nodeReport := &cluster.NodeReport{Capture: report, Analysis: s.dispatcher.GetReport()}
 	s.addEvacuationProgress(nodeReport)
 	s.report.Store(nodeReport)

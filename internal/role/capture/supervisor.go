@@ -31,6 +31,7 @@ type supervisor struct {
 	isStopping atomic.Bool
 	report     atomic.Pointer[cluster.NodeReport]
 	ingestRate rateMeter
+	shedder    loadShedder
 
 	// Only run's goroutine changes the maps.
 	mutex     sync.Mutex
