@@ -13,7 +13,7 @@ const (
 	// smoothingCount probes, about a second, make up the mean.
 	smoothingCount = 20
 	// maxSample keeps one pause of the process from counting as a long shortage.
-	maxSample = 100 * time.Millisecond
+	maxSample = probeInterval
 )
 
 // Monitor measures the time from a timer's expiry until its goroutine has passed the run queue. That includes the Go
