@@ -29,7 +29,7 @@ inside one cluster would be separate clusters in one process, at an estimated 5,
 | 8 | A checkpoint passes an event only once the hub has stored it. Two synchronizers only repeat events. | `importEvents`. |
 | 9 | A cursor resumes only in its own cluster. | A cell's cursors start with a hash of its root certificate. |
 | 10 | Only alert updates go from the hub to a cell's log, and merge by the ordinary rule. | `storeUpdates`. |
-| 11 | A list is complete, or names what it lacks. | `incomplete_cells`. |
+| 11 | A list is complete, or names what it lacks. | `incomplete_cells`, `cellList`. |
 | 12 | The hub authenticates and audits each request, and the cell authorizes the forwarded role and sites. | `selectCell`, `serveForwardedCall`. |
 | 13 | No two clusters' times are compared without the offset, and none is rewritten. | `Event.GetLocalTime`, `offsetBounds`. |
 | 14 | An archive deletes only on a complete answer. | There is no archive yet. |

@@ -21,8 +21,9 @@ const (
 type Page[T any] struct {
 	Items      []T    `json:"items" nullable:"false"`
 	NextCursor string `json:"next_cursor,omitempty" doc:"The cursor parameter of the next page. Absent on the last page."`
-	// The next field is set only by a hub.
-	IncompleteCells []string `json:"incomplete_cells,omitempty" doc:"The cells of which this list may lack events, because they are unreachable or catching up."`
+	// The other fields are set only by a hub.
+	UnreachableCells []string `json:"unreachable_cells,omitempty" doc:"With partial=true, the cells whose items this page lacks."`
+	IncompleteCells  []string `json:"incomplete_cells,omitempty" doc:"The cells of which this list may lack events, because they are unreachable or catching up."`
 }
 
 // Problem is an error reply, in the format of RFC 9457.

@@ -40,3 +40,6 @@ type CellEnrollment struct {
 type CellResync struct {
 	Since time.Time `json:"since"`
 }
+
+// CauseCellUnreachable is the CoverageGroup.Cause of the cameras whose cell a hub does not hear.
+const CauseCellUnreachable = "cell_unreachable"

@@ -60,6 +60,7 @@ type HoldRequest struct {
 type Hold struct {
 	ID     string `json:"id"`
 	Camera string `json:"camera"`
+	Cell   string `json:"cell,omitempty" doc:"In a hub's list, the cell that keeps the video."`
 	HoldRequest
 	Pending   bool       `json:"pending" doc:"True until every record node with the video has stored the hold. Until then, a node that control cannot reach may delete its copy."`
 	Lost      []Interval `json:"lost,omitempty" doc:"The parts whose video was recorded and is lost."`

@@ -136,10 +136,11 @@ type StatusSample struct {
 
 // Coverage lists the cameras that are not recorded or not analyzed now.
 type Coverage struct {
-	Time    time.Time       `json:"time"`
-	Cameras CameraCounts    `json:"cameras"`
-	Groups  []CoverageGroup `json:"groups" doc:"Recording problems first, then by descending camera count."`
-	Sites   []SiteCoverage  `json:"sites" doc:"Every site, by name."`
+	Time             time.Time       `json:"time"`
+	Cameras          CameraCounts    `json:"cameras"`
+	Groups           []CoverageGroup `json:"groups" doc:"Recording problems first, then by descending camera count."`
+	Sites            []SiteCoverage  `json:"sites" doc:"Every site, by name."`
+	UnreachableCells []string        `json:"unreachable_cells,omitempty" doc:"A hub's cells whose state is unknown. Their cameras count as neither recording nor analyzed."`
 }
 
 // Values of CoverageGroup.Kind.

@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/api/apiclient"
 )
 
 // CameraCommand is `faircam camera`.
@@ -34,15 +33,16 @@ type CameraArgument struct {
 }
 
 type cameraListCommand struct {
-	Site    string `help:"Only this site's cameras."`
-	Failing bool   `help:"Only cameras that are not recorded or not analyzed."`
-	Removed bool   `help:"Also removed cameras that still have video."`
+	Site        string `help:"Only this site's cameras."`
+	Failing     bool   `help:"Only cameras that are not recorded or not analyzed."`
+	Removed     bool   `help:"Also removed cameras that still have video."`
+	PartialFlag `embed:""`
 }
 
 func (c *cameraListCommand) Run(ctx context.Context, s *Session) error {
 	query := url.Values{"include_removed": {strconv.FormatBool(c.Removed)}}
 	setParameters(query, map[string]string{"site": c.Site})
-	cameras, err := apiclient.ListAll[api.Camera](ctx, s.Client, "/cameras", query)
+	cameras, err := listAcrossCells[api.Camera](ctx, s, c.PartialFlag, "/cameras", query)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
@@ -99,4 +103,20 @@ func (cellLeaveCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	return s.printResult(removal{"hub"}, "No hub can call this cell until one is enrolled with a new token.")
+}
+
+// PartialFlag belongs to the lists that a hub reads from its cells.
+type PartialFlag struct {
+	Partial bool `help:"At a hub, omit the cells that do not answer, and name them, instead of failing."`
+}
+
+// listAcrossCells returns every item of such a list. query may be nil.
+func listAcrossCells[Item any](ctx context.Context, s *Session, flag PartialFlag, path string, query url.Values) ([]Item, error) {
+	partialQuery := url.Values{"partial": {strconv.FormatBool(flag.Partial)}}
+	maps.Copy(partialQuery, query)
+	list, err := apiclient.MergePages[Item](ctx, s.Client, path, partialQuery)
+	if len(list.UnreachableCells) > 0 {
+		printNote("The list lacks these cells, which do not answer: %s.", strings.Join(list.UnreachableCells, ", "))
+	}
+	return list.Items, err
 }

@@ -46,7 +46,7 @@ type exportResult struct {
 
 // Run downloads the two files. They get their names only after they have been verified.
 func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
-	key, err := fetchEvidenceKey(ctx, s)
+	key, err := fetchEvidenceKey(ctx, s, strings.Trim(c.Camera, ", "))
 	if err != nil {
 		return err
 	}

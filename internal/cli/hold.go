@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -40,11 +41,12 @@ func (c *holdAddCommand) Run(ctx context.Context, s *Session) error {
 }
 
 type holdListCommand struct {
-	Camera string `arg:"" optional:"" help:"Camera ID. Default: all."`
+	Camera      string `arg:"" optional:"" help:"Camera ID. Default: all."`
+	PartialFlag `embed:""`
 }
 
 func (c *holdListCommand) Run(ctx context.Context, s *Session) error {
-	holds, err := s.ListHolds(ctx, c.Camera)
+	holds, err := listAcrossCells[api.Hold](ctx, s, c.PartialFlag, "/holds", url.Values{"camera": {c.Camera}})
 	if err != nil {
 		return err
 	}
@@ -62,7 +64,7 @@ type holdReleaseCommand struct {
 }
 
 func (c *holdReleaseCommand) Run(ctx context.Context, s *Session) error {
-	holds, err := s.ListHolds(ctx, "")
+	holds, err := listAcrossCells[api.Hold](ctx, s, PartialFlag{Partial: true}, "/holds", nil)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
@@ -44,6 +45,10 @@ func listNewest[T any](ctx context.Context, s *Session, path string, search Even
 		page, err := apiclient.Fetch[api.Page[T]](ctx, s.Client, http.MethodGet, path, query, nil)
 		if err != nil {
 			return nil, err
+		}
+		if len(page.IncompleteCells) > 0 && !query.Has("cursor") {
+			printNote("The hub may lack entries of these cells, which are unreachable or catching up: %s.",
+				strings.Join(page.IncompleteCells, ", "))
 		}
 		query.Set("cursor", page.NextCursor)
 		items, hasMore = append(items, page.Items...), page.NextCursor != ""

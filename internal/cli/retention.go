@@ -98,10 +98,12 @@ type LossCommand struct {
 	Options     `embed:""`
 }
 
-type lossListCommand struct{}
+type lossListCommand struct {
+	PartialFlag `embed:""`
+}
 
-func (lossListCommand) Run(ctx context.Context, s *Session) error {
-	losses, err := s.ListLosses(ctx)
+func (c *lossListCommand) Run(ctx context.Context, s *Session) error {
+	losses, err := listAcrossCells[api.Loss](ctx, s, c.PartialFlag, "/losses", nil)
 	if err != nil {
 		return err
 	}

@@ -21,10 +21,12 @@ type SiteArgument struct {
 	Name string `arg:"" help:"The site field of the cameras."`
 }
 
-type siteListCommand struct{}
+type siteListCommand struct {
+	PartialFlag `embed:""`
+}
 
-func (siteListCommand) Run(ctx context.Context, s *Session) error {
-	sites, err := apiclient.ListAll[api.Site](ctx, s.Client, "/sites", nil)
+func (c *siteListCommand) Run(ctx context.Context, s *Session) error {
+	sites, err := listAcrossCells[api.Site](ctx, s, c.PartialFlag, "/sites", nil)
 	if err != nil {
 		return err
 	}

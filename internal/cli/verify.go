@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,7 +21,7 @@ const maxKeyFileSize = 1 << 16
 type VerifyCommand struct {
 	File      string `arg:"" help:"The MP4 file, its manifest, or the zip file from the console."`
 	OtherFile string `arg:"" optional:"" help:"The other of the two files, if it is not beside the first under the same name."`
-	Key       string `aliases:"public-key" env:"FAIRCAM_EVIDENCE_KEY" placeholder:"FILE" help:"The cluster's public key from 'faircam evidence-key'. With it no connection is made. Default: ask the gateway."`
+	Key       string `aliases:"public-key" env:"FAIRCAM_EVIDENCE_KEY" placeholder:"FILE" help:"The cluster's public key from 'faircam evidence-key'. With it no connection is made. Default: ask the gateway, which at a hub needs the --cell that made the export."`
 	Options   `embed:""`
 }
 
@@ -42,7 +43,7 @@ func (c *VerifyCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			_ = printJSON(verifyResult{Error: err.Error()}) // the exit status reports the failure too
 		}
-		return fmt.Errorf("%s is NOT verified: %w", c.File, err)
+		return fmt.Errorf("%s is NOT verified: %w%s", c.File, err, c.suggestCell(ctx))
 	}
 	if c.JSON {
 		return printJSON(result)
@@ -52,6 +53,21 @@ func (c *VerifyCommand) Run(ctx context.Context) error {
 		return printCase(*result.Case)
 	}
 	return printManifest(*result.Manifest)
+}
+
+// suggestCell returns a hint if the key was a hub's own, since each cell signs its exports itself.
+func (c *VerifyCommand) suggestCell(ctx context.Context) string {
+	if c.Key != "" || c.Cell != "" {
+		return ""
+	}
+	session, err := c.ProvideSession()
+	if err != nil {
+		return ""
+	}
+	if cells, _ := session.ListCells(ctx); len(cells) == 0 {
+		return ""
+	}
+	return "; that was the hub's key: add --cell NAME for an export of a cell's camera"
 }
 
 func (c *VerifyCommand) verifyExport(key ed25519.PublicKey) (verifyResult, error) {
@@ -91,7 +107,7 @@ func (c *VerifyCommand) loadKey(ctx context.Context) (ed25519.PublicKey, error) 
 		if err != nil {
 			return nil, err
 		}
-		return fetchEvidenceKey(ctx, session)
+		return fetchEvidenceKey(ctx, session, "")
 	}
 	data, err := os.ReadFile(c.Key)
 	if err != nil {
@@ -104,8 +120,9 @@ func (c *VerifyCommand) loadKey(ctx context.Context) (ed25519.PublicKey, error) 
 	return key, nil
 }
 
-func fetchEvidenceKey(ctx context.Context, s *Session) (ed25519.PublicKey, error) {
-	response, err := s.Open(ctx, "/evidence-key.pem", nil)
+// fetchEvidenceKey returns the key that signs the exports of a camera, or the cluster's own if cameraID is empty.
+func fetchEvidenceKey(ctx context.Context, s *Session, cameraID string) (ed25519.PublicKey, error) {
+	response, err := s.Open(ctx, "/evidence-key.pem", url.Values{"for_camera": {cameraID}})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +162,7 @@ type EvidenceKeyCommand struct {
 
 // Run prints the public key in PEM.
 func (*EvidenceKeyCommand) Run(ctx context.Context, s *Session) error {
-	key, err := fetchEvidenceKey(ctx, s)
+	key, err := fetchEvidenceKey(ctx, s, "")
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,7 @@ func TestCellRecordsAndAlertsThroughACutAndTheHubCatchesUp(t *testing.T) {
 	cutAt := time.Now()
 	waitForState(api.CellUnreachable)
 	require.Contains(t, hubAdmin.RunFailing("camera", "show", "north.gate"), `cell "north" is unreachable`)
+	require.Contains(t, hubAdmin.RunFailing("camera", "list"), "--partial")
 	hubAdmin.Run("alert", "resolve", earlier.ID)
 	hub.GetNode("gateway-0").Kill()
 	north.GetNode(clitest.RunJSON[api.Camera](northAdmin, "camera", "show", "north.gate").Owner).Kill()
@@ -123,4 +124,8 @@ func TestUpStartsAHubWithCells(t *testing.T) {
 		return cells["cell-0"] && cells["cell-1"]
 	})
 	require.Equal(t, "cell-1", clitest.RunJSON[api.Camera](admin, "camera", "show", "cell-1.cam-001").Cell)
+	require.Len(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"), 2)
+	admin.Run("export", "cell-1.cam-001", "--start", "1m", "--output", "export.mp4")
+	require.Contains(t, admin.RunFailing("verify", "export.mp4"), "--cell NAME")
+	admin.Run("verify", "export.mp4", "--cell", "cell-1")
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -298,19 +299,25 @@ func Fetch[T any](ctx context.Context, c *Client, method, path string, query url
 
 // ListAll returns the items of every page of the list at path.
 func ListAll[T any](ctx context.Context, c *Client, path string, query url.Values) ([]T, error) {
+	list, err := MergePages[T](ctx, c, path, query)
+	return list.Items, err
+}
+
+// MergePages returns every page of the list at path as one, with all the cells that any of them lacks.
+func MergePages[T any](ctx context.Context, c *Client, path string, query url.Values) (api.Page[T], error) {
 	pageQuery := url.Values{"limit": {fmt.Sprint(api.MaxPageSize)}}
-	for name, values := range query {
-		pageQuery[name] = values
-	}
-	items := []T{}
-	for {
+	maps.Copy(pageQuery, query)
+	unite := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(append(a, b...)))) }
+	for merged := (api.Page[T]{Items: []T{}}); ; {
 		page, err := Fetch[api.Page[T]](ctx, c, http.MethodGet, path, pageQuery, nil)
 		if err != nil {
-			return nil, err
+			return api.Page[T]{}, err
 		}
-		items = append(items, page.Items...)
+		merged.Items = append(merged.Items, page.Items...)
+		merged.UnreachableCells = unite(merged.UnreachableCells, page.UnreachableCells)
+		merged.IncompleteCells = unite(merged.IncompleteCells, page.IncompleteCells)
 		if page.NextCursor == "" {
-			return items, nil
+			return merged, nil
 		}
 		pageQuery.Set("cursor", page.NextCursor)
 	}

@@ -60,6 +60,7 @@ func (s *cameraService) addCameraRoutes(routes *router) {
 
 type listCamerasInput struct {
 	PageQuery
+	PartialQuery
 	Site           string `query:"site"`
 	Stages         bool   `query:"stages" doc:"Include each camera's stage statistics."`
 	IncludeRemoved bool   `query:"include_removed" doc:"Include removed cameras whose video has not expired."`
@@ -76,10 +77,15 @@ func (s *cameraService) listCameras(call *request, input *listCamerasInput) (*js
 	if err := s.lists.reserveListItems(call, len(page.Items)); err != nil {
 		return nil, err
 	}
-	live := api.Page[monitor.Camera]{
-		Items: s.cameras.GetStatuses(call, page.Items, input.Stages), NextCursor: page.NextCursor,
-	}
-	return replyWithPage(live, s.convertCamera)
+	items := convertSlice(s.cameras.GetStatuses(call, page.Items, input.Stages), s.convertCamera)
+	return cellList[api.Camera]{
+		PageQuery: input.PageQuery, PartialQuery: input.PartialQuery, site: input.Site,
+		getKey: func(camera api.Camera) string { return camera.ID },
+		adopt: func(camera *api.Camera, cellName string) string {
+			camera.Cell = cellName
+			return camera.ID
+		},
+	}.addCells(s.proxy, call, api.Page[api.Camera]{Items: items, NextCursor: page.NextCursor})
 }
 
 func (s *cameraService) getCamera(call *request, _ *CameraPath) (*taggedReply[api.Camera], error) {

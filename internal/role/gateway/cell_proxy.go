@@ -40,6 +40,7 @@ var (
 type cellProxy struct {
 	hub     *hub.Service
 	streams *streamSender
+	lists   *listLimiter
 }
 
 // send calls call.cell with the call's method and headers.
@@ -144,7 +145,7 @@ func readReply(call *request, response *http.Response, maxSize int64) ([]byte, e
 
 func decodeReply[Reply any](call *request, response *http.Response) (reply Reply, err error) {
 	data, err := readReply(call, response, maxCellReplySize)
-	if err == nil && json.Unmarshal(data, &reply) != nil {
+	if err == nil && response.StatusCode != http.StatusNoContent && json.Unmarshal(data, &reply) != nil {
 		err = newProblem(http.StatusBadGateway, "the reply of cell %q is not the JSON of this route", call.cell)
 	}
 	return reply, err
@@ -166,11 +167,25 @@ func repeatInCell[Reply any](p *cellProxy, call *request, body any) (reply Reply
 	return reply, receipt, err
 }
 
-// fetchSnapshot reads the picture that call asks for from call.cell, for all consoles that ask at once.
-func (p *cellProxy) fetchSnapshot(ctx context.Context, call *request) ([]byte, error) {
+// getWithoutHeaders reads target from call.cell for the hub's own use, which the call's method and headers must not affect.
+func (p *cellProxy) getWithoutHeaders(ctx context.Context, call *request, target string) (*http.Response, error) {
 	read := *call
 	read.httpRequest = &http.Request{Method: http.MethodGet, RemoteAddr: call.httpRequest.RemoteAddr}
-	response, err := p.send(ctx, &read, call.httpRequest.URL.EscapedPath(), nil)
+	return p.send(ctx, &read, target, nil)
+}
+
+func fetchFromCell[Reply any](ctx context.Context, p *cellProxy, call *request, target string) (reply Reply, err error) {
+	response, err := p.getWithoutHeaders(ctx, call, target)
+	if err != nil {
+		return reply, err
+	}
+	defer response.Body.Close()
+	return decodeReply[Reply](call, response)
+}
+
+// fetchSnapshot reads the picture that call asks for from call.cell, for all consoles that ask at once.
+func (p *cellProxy) fetchSnapshot(ctx context.Context, call *request) ([]byte, error) {
+	response, err := p.getWithoutHeaders(ctx, call, call.httpRequest.URL.EscapedPath())
 	if err != nil {
 		return nil, err
 	}

@@ -51,12 +51,14 @@ func (s *playbackService) addEvidenceRoutes(routes *router) {
 }
 
 type evidenceKeyInput struct {
-	Cell string `query:"cell" doc:"At a hub, get the key that this cell had at its enrollment."`
+	Cell      string `query:"cell" doc:"At a hub, get the key that this cell had at its enrollment."`
+	ForCamera string `query:"for_camera" doc:"Get the key of the cluster that records this camera."`
 }
 
 func (s *playbackService) writeEvidenceKey(call *request, input *evidenceKeyInput) error {
 	key := s.env.Credentials.SigningKey.Public().(ed25519.PublicKey)
-	if name := cmp.Or(input.Cell, call.getAddressedCell()); name != "" && name != s.env.Credentials.GetCellName() {
+	name := cmp.Or(input.Cell, call.getAddressedCell(), s.proxy.hub.FindCell(input.ForCamera))
+	if name != "" && name != s.env.Credentials.GetCellName() {
 		if key = s.proxy.hub.GetEvidenceKey(name); key == nil {
 			return hub.NewUnknownCellProblem(name)
 		}

@@ -69,6 +69,7 @@ func (s *holdService) addRoutes(routes *router) {
 type listHoldsInput struct {
 	CameraFilter
 	PageQuery
+	PartialQuery
 }
 
 func (s *holdService) listHolds(call *request, input *listHoldsInput) (*jsonReply[api.Page[api.Hold]], error) {
@@ -103,7 +104,13 @@ func (s *holdService) listHolds(call *request, input *listHoldsInput) (*jsonRepl
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(page)
+	return cellList[api.Hold]{
+		PageQuery: input.PageQuery, PartialQuery: input.PartialQuery, getKey: getHoldSortKey,
+		adopt: func(hold *api.Hold, cellName string) string {
+			hold.Cell = cellName
+			return hold.Camera
+		},
+	}.addCells(s.proxy, call, page)
 }
 
 type createHoldInput struct {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -96,6 +97,7 @@ func (s *clusterService) confirmClock(call *request, input *struct{ Body api.Clo
 type listLossesInput struct {
 	CameraFilter
 	PageQuery
+	PartialQuery
 }
 
 func (s *clusterService) listLosses(call *request, input *listLossesInput) (*jsonReply[api.Page[api.Loss]], error) {
@@ -115,13 +117,18 @@ func (s *clusterService) listLosses(call *request, input *listLossesInput) (*jso
 			})
 		}
 	}
-	page, err := selectPage(call, input.PageQuery, losses, func(loss api.Loss) string {
-		return fmt.Sprintf("%s %019d", loss.Camera, loss.Start.UnixNano())
-	})
+	page, err := selectPage(call, input.PageQuery, losses, getLossSortKey)
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(page)
+	return cellList[api.Loss]{
+		PageQuery: input.PageQuery, PartialQuery: input.PartialQuery, getKey: getLossSortKey,
+		adopt: func(loss *api.Loss, _ string) string { return loss.Camera },
+	}.addCells(s.proxy, call, page)
+}
+
+func getLossSortKey(loss api.Loss) string {
+	return fmt.Sprintf("%s %019d", loss.Camera, loss.Start.UnixNano())
 }
 
 func (s *clusterService) acknowledgeLosses(call *request, input *struct{ Body api.LossAcknowledgement }) (*noContent, error) {
@@ -133,6 +140,15 @@ func (s *clusterService) acknowledgeLosses(call *request, input *struct{ Body ap
 	if err := s.control.AcknowledgeLosses(call, detectedUntil); err != nil {
 		return nil, err
 	}
+	var failures []error
+	for _, problem := range s.proxy.hub.ListProblems() { // The hub lists its cells' losses too.
+		if problem.Kind == "video_lost" {
+			cellCall := *call
+			cellCall.cell = problem.Cell
+			_, _, err := repeatInCell[noContent](s.proxy, &cellCall, input.Body)
+			failures = append(failures, err, s.proxy.hub.RefreshCameras(call, problem.Cell))
+		}
+	}
 	s.monitor.Refresh(call)
-	return nil, nil
+	return nil, cmp.Or(failures...)
 }

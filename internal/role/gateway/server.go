@@ -105,7 +105,7 @@ func (s *server) buildRouter() (err error) {
 		env: env, control: s.control, events: s.events, feed: s.feed, authorizer: s.authorizer, directory: s.directory,
 		lists: s.lists,
 	}
-	s.proxy = &cellProxy{hub: s.hub, streams: s.streams}
+	s.proxy = &cellProxy{hub: s.hub, streams: s.streams, lists: s.lists}
 	s.router = newRouter(env, s.config, s.authorizer, s.auditor, s.lists, s.proxy)
 	s.backgroundTasks = append(s.backgroundTasks, s.viewCheck.Run)
 	return nil
@@ -173,6 +173,7 @@ func (s *server) buildAdministration() {
 	s.cameraAdmin.addRoutes(s.router)
 	(&clusterService{
 		env: s.env, control: s.control, cameras: s.cameras, monitor: s.monitor, authorizer: s.authorizer, directory: s.directory,
+		proxy: s.proxy,
 	}).addRoutes(s.router)
 	(&accountService{
 		env: s.env, control: s.control, auth: s.auth, cookieName: s.auth.GetCookieName(), authorizer: s.authorizer,
@@ -212,8 +213,9 @@ func (s *server) buildCells() error {
 	routes.ownCell = cell.NewService(cell.Options{
 		Env: s.env, Control: s.control, Feed: s.feed, Publisher: s.publisher, Address: address, ListCameras: s.cameras.List,
 		ListProblems: func() []api.Health { return s.monitor.GetStatus().Problems }, GetOrigin: s.directory.getEventOrigin,
-		ServeAPI:   s.router.serveForwardedCall,
-		WriteError: func(writer http.ResponseWriter, err error) { writeProblem(writer, convertError(err)) },
+		GetCoverage: func() api.Coverage { return s.cameras.GetCoverage(auth.Grant{}.HasSite) },
+		ServeAPI:    s.router.serveForwardedCall,
+		WriteError:  func(writer http.ResponseWriter, err error) { writeProblem(writer, convertError(err)) },
 	})
 	slots := newSlotLimit(s.env.Metrics, "hub_connection", s.config.APIMaxConnections)
 	s.backgroundTasks = append(s.backgroundTasks, routes.ownCell.Run, func(ctx context.Context) {

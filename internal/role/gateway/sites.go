@@ -40,9 +40,21 @@ type putSiteInput struct {
 	Body api.Site
 }
 
-func (s *cameraService) listSites(call *request, _ *noInput) (*jsonReply[api.Page[api.Site]], error) {
+func (s *cameraService) listSites(call *request, input *PartialQuery) (*jsonReply[api.Page[api.Site]], error) {
 	sites := s.collectSites()
 	page := api.Page[api.Site]{Items: []api.Site{}}
+	for _, name := range s.proxy.hub.ListCellNames(call.principal.Grant) {
+		cellSites, err := s.proxy.hub.ListSitesOfCell(name)
+		if err != nil && !input.Partial {
+			return nil, explainOmission(name, err)
+		} else if err != nil {
+			page.UnreachableCells = append(page.UnreachableCells, name)
+		}
+		for _, site := range cellSites {
+			site.CameraCount += sites[site.Name].CameraCount
+			sites[site.Name] = site // The cell's time zone is the one that its schedules use.
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(sites)) {
 		if name != "" && call.principal.HasSite(name) {
 			page.Items = append(page.Items, sites[name])
@@ -76,7 +88,26 @@ func (s *cameraService) putSite(call *request, input *putSiteInput) (*jsonReply[
 	if err := s.control.SetSiteLocation(call, name, location); err != nil {
 		return nil, err
 	}
-	return replyWith(api.Site{Name: name, TimeZone: zoneName, CameraCount: s.collectSites()[name].CameraCount})
+	cellCameraCount, err := s.changeSiteInCells(call, name, input.Body)
+	site := api.Site{Name: name, TimeZone: zoneName, CameraCount: s.collectSites()[name].CameraCount + cellCameraCount}
+	return &jsonReply[api.Site]{Body: site}, err
+}
+
+// changeSiteInCells repeats the call in each cell that has had a camera of the site, and returns their number of cameras.
+func (s *cameraService) changeSiteInCells(call *request, site string, body any) (cameraCount int, _ error) {
+	for _, name := range s.proxy.hub.ListCellNames(auth.Grant{Sites: []string{site}}) {
+		cellCall := *call
+		cellCall.cell = name
+		changed, _, err := repeatInCell[api.Site](s.proxy, &cellCall, body)
+		if err != nil {
+			problem := *convertError(err)
+			problem.Detail = fmt.Sprintf("site %q is not changed in cell %q: %s", site, name, problem.Detail)
+			return 0, &problem
+		}
+		cameraCount += changed.CameraCount
+		_ = s.proxy.hub.RefreshCameras(call, name) // Otherwise the next heartbeat has the same effect.
+	}
+	return cameraCount, nil
 }
 
 func (s *cameraService) deleteSite(call *request, input *SitePath) (*noContent, error) {
@@ -90,6 +121,9 @@ func (s *cameraService) deleteSite(call *request, input *SitePath) (*noContent, 
 		return nil, newProblem(http.StatusConflict,
 			"%d cameras of site %q, such as %q, have zone schedules: remove those first", len(scheduled), input.Name,
 			scheduled[0].ID)
+	}
+	if _, err := s.changeSiteInCells(call, input.Name, nil); err != nil {
+		return nil, err
 	}
 	return nil, s.control.DeleteDocument(call, controlclient.SiteTimeZoneKind, input.Name, controlclient.AnyRevision)
 }
@@ -106,7 +140,11 @@ func (s *cameraService) checkSiteTimeZone(call *request, spec *cluster.CameraSpe
 	if err := s.control.SyncView(call); err != nil || s.control.GetSiteLocation(spec.Site) != nil {
 		return err
 	}
+	flags := ""
+	if call.principal.IsForwarded() {
+		flags = " --cell " + s.directory.cellName
+	}
 	return newFieldProblem("body.site", spec.Site, fmt.Sprintf(
-		"a zone schedule needs the site's time zone: set it with PUT /sites/{name} or `faircam site set %q --time-zone NAME`",
-		spec.Site))
+		"a zone schedule needs the site's time zone: set it with PUT /sites/{name} or `faircam site set %q --time-zone NAME%s`",
+		spec.Site, flags))
 }

@@ -18,6 +18,7 @@ type clusterService struct {
 	monitor    *monitor.Cluster
 	authorizer *authorizer
 	directory  *cameraDirectory
+	proxy      *cellProxy
 }
 
 func (s *clusterService) addRoutes(routes *router) {
@@ -40,7 +41,7 @@ func (s *clusterService) addStatusRoutes(routes *router) {
 		id: "get_coverage", method: http.MethodGet, path: "/coverage", role: auth.RoleViewer,
 		summary: "List the cameras that are not recorded or not analyzed now, grouped by site and cause",
 	}, func(call *request, _ *noInput) (*jsonReply[api.Coverage], error) {
-		return replyWith(s.cameras.GetCoverage(call.principal.HasSite))
+		return replyWith(s.getCoverage(call))
 	})
 }
 
@@ -48,8 +49,12 @@ func (s *clusterService) getStatus(call *request, _ *noInput) (*jsonReply[api.St
 	status := s.monitor.GetStatus()
 	status.Cell = s.directory.cellName
 	status.Gateway, status.Time = s.env.Config.Name, s.env.Clock.Now().Std()
-	monitor.AddCoverage(&status, s.cameras.GetCoverage(call.principal.HasSite))
+	monitor.AddCoverage(&status, s.getCoverage(call))
 	return replyWith(status)
+}
+
+func (s *clusterService) getCoverage(call *request) api.Coverage {
+	return s.proxy.hub.AddCoverage(s.cameras.GetCoverage(call.principal.HasSite), call.principal.Grant)
 }
 
 type statusHistoryInput struct {

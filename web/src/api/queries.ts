@@ -34,12 +34,13 @@ function queryAllPages<Item>(path: string, parameters?: QueryParameters): Query<
 export const querySession = () => queryJson<api.Session>('/session');
 export const queryStatus = () => queryJson<api.Status>('/status');
 export const queryCoverage = () => queryJson<api.Coverage>('/coverage');
-export const queryCameras = () => queryAllPages<api.Camera>('/cameras', { include_removed: true });
+/** At a hub, the lists with `partial` omit the stations that ConnectionBanner names. */
+export const queryCameras = () => queryAllPages<api.Camera>('/cameras', { include_removed: true, partial: true });
 export const queryCamera = (id: string) => queryJson<api.Camera>(encodePath`/cameras/${id}`);
 export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alerts/${id}`);
-export const queryHolds = () => queryAllPages<api.Hold>('/holds');
+export const queryHolds = () => queryAllPages<api.Hold>('/holds', { partial: true });
 export const queryUsers = () => queryAllPages<api.User>('/users');
-export const querySites = () => queryAllPages<api.Site>('/sites');
+export const querySites = () => queryAllPages<api.Site>('/sites', { partial: true });
 export const queryLayouts = () => queryAllPages<api.Layout>('/session/layouts');
 export const queryUnreachableVideo = () => queryAllPages<api.UnreachableVideo>('/status/unreachable-video');
 export const queryOutputs = () => queryAllPages<api.Output>('/outputs');
@@ -47,7 +48,7 @@ export const queryRefusals = (output: string) =>
   queryJson<api.Page<api.OutputRefusal>>(encodePath`/outputs/${output}/refusals`, { limit: 200 });
 export const queryApiDocument = () => queryJson<api.ApiDocument>('/openapi.json');
 export const queryRetention = () => queryJson<api.Retention>('/retention');
-export const queryLosses = () => queryAllPages<api.Loss>('/losses');
+export const queryLosses = () => queryAllPages<api.Loss>('/losses', { partial: true });
 export const queryTokens = () => queryAllPages<api.Token>('/tokens');
 
 export const queryNewestAlerts = (parameters: QueryParameters) =>

@@ -46,7 +46,7 @@ export function ExportDialog({ cameras, selectedCameras, interval: initialInterv
         <p class="muted">
           A ZIP file with a standard MP4 of each camera, and one signed manifest of their hashes and gaps. Check it
           offline with <span class="monospace">faircam verify</span> and the cluster's{' '}
-          <a href={buildUrl('/evidence-key.pem')} download="faircam-evidence-key.pem">
+          <a href={buildUrl('/evidence-key.pem', { for_camera: selected[0] })} download="faircam-evidence-key.pem">
             public key
           </a>
           .

@@ -10,9 +10,35 @@ import { directoryError } from '../state/directory';
 import { Age, ErrorMessage } from '../ui/indicators';
 
 const SOUND_INTERVAL_MS = 5 * SECOND;
+const MAX_NAMED_CELL_COUNT = 12;
 
 /** Says, above every screen, that no alerts can arrive or that what the screen shows is not current. */
 export function ConnectionBanner() {
+  return (
+    <>
+      <ClusterBanner />
+      <UnreachableCellsBanner />
+    </>
+  );
+}
+
+/** Has no sound, because a station can be cut off for days while it records and alerts by itself. */
+function UnreachableCellsBanner() {
+  const names = coverage.value.data?.unreachable_cells;
+  if (!names) return null;
+  const otherCount = names.length - MAX_NAMED_CELL_COUNT;
+  return (
+    <a class="message" data-severity="warning" href="#/coverage">
+      <strong>
+        No contact with {names.slice(0, MAX_NAMED_CELL_COUNT).join(', ')}
+        {otherCount > 0 && ` and ${otherCount} more`}.
+      </strong>{' '}
+      No screen shows the cameras, holds or new alerts of {names.length === 1 ? 'that station' : 'those stations'}.
+    </a>
+  );
+}
+
+function ClusterBanner() {
   const { state, since } = feedStatus.value;
   if (state === 'disconnected') {
     return (

@@ -36,7 +36,12 @@ export const cameraProblems = computed(() => {
 export const detectionOutage = computed(() => {
   const status = clusterStatus.value.data;
   if (!status || status.cameras.total === 0 || status.cameras.analyzed > 0) return undefined;
-  const isRoleDown = (role: string) => !status.nodes.some((node) => node.role === role && node.alive);
+  if (coverage.value.data?.unreachable_cells)
+    return 'The hub does not hear its stations. Their own consoles may alert.';
+  // The nodes of a hub's cells are not listed.
+  const hasCaptureNodes = status.nodes.some((node) => node.role === 'capture');
+  const isRoleDown = (role: string) =>
+    hasCaptureNodes && !status.nodes.some((node) => node.role === role && node.alive);
   if (isRoleDown('capture')) return 'Every capture node is down, so nothing is recorded either.';
   if (status.cameras.analyzable === 0) return undefined;
   const hasFailure = coverage.value.data?.groups.some(({ cause }) => cause !== 'starting');

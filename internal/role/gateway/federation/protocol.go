@@ -66,11 +66,15 @@ type SummaryRequest struct {
 
 // Summary is the state of a cell.
 type Summary struct {
-	// Version changes when the cameras or the set of problems do.
+	// Version changes when the cameras, the set of problems or the coverage do.
 	Version   string       `cbor:"Version"`
 	Release   string       `cbor:"Release"`
 	Addresses []string     `cbor:"Addresses"`
 	Problems  []api.Health `cbor:"Problems,omitempty"`
+	// Coverage is an api.Coverage in JSON, which has only values that the hub can encode again.
+	Coverage []byte `cbor:"Coverage,omitempty"`
+	// TimeZones has those of the sites, by site.
+	TimeZones map[string]string `cbor:"TimeZones,omitempty"`
 	// Cameras is omitted if DirectoryVersion is the requested one.
 	DirectoryVersion string   `cbor:"DirectoryVersion"`
 	Cameras          []Camera `cbor:"Cameras,omitempty"`

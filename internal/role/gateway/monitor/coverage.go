@@ -81,11 +81,14 @@ func (c *Cameras) computeCoverage(cameras []Camera, now clock.Time) api.Coverage
 		}
 	}
 	slices.SortFunc(coverage.Sites, func(a, b api.SiteCoverage) int { return cmp.Compare(a.Site, b.Site) })
-	slices.SortFunc(coverage.Groups, func(a, b api.CoverageGroup) int {
-		return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site),
-			cmp.Compare(a.Cause, b.Cause))
-	})
+	slices.SortFunc(coverage.Groups, CompareGroups)
 	return coverage
+}
+
+// CompareGroups orders api.Coverage.Groups.
+func CompareGroups(a, b api.CoverageGroup) int {
+	return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site),
+		cmp.Compare(a.Cause, b.Cause))
 }
 
 func (c *Cameras) addToSite(site *api.SiteCoverage, camera Camera, now clock.Time) {

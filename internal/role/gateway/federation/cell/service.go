@@ -43,6 +43,8 @@ type Options struct {
 	// ListCameras returns the view's cameras, ordered by ID.
 	ListCameras  func() []cluster.Camera
 	ListProblems func() []api.Health
+	// GetCoverage can wait for capture nodes.
+	GetCoverage func() api.Coverage
 	// GetOrigin returns the origin of an event that may have none.
 	GetOrigin func(*cluster.Event) cluster.EventOrigin
 	// ServeAPI serves a call of the public API that the hub has forwarded.
@@ -66,6 +68,7 @@ type Service struct {
 	mutex     sync.Mutex
 	hub       enrolledHub
 	directory directory
+	coverage  coverage
 }
 
 // handler returns an error only before the first byte of its reply.
@@ -102,8 +105,8 @@ func (s *Service) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s.mux.ServeHTTP(writer, request)
 }
 
-// Run applies revocations to running calls, and tells the cell's other gateways this one's address, until ctx ends. It
-// then ends all calls.
+// Run applies revocations to running calls, tells the cell's other gateways this one's address and updates the summary,
+// until ctx ends. It then ends all calls.
 func (s *Service) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -116,6 +119,7 @@ func (s *Service) Run(ctx context.Context) {
 			}
 		}
 	})
+	tasks.Go(func() { s.runCoverageUpdates(ctx) })
 	for concurrency.Sleep(ctx, accessCheckInterval) {
 		s.getEnrolledHub()
 	}

@@ -29,6 +29,11 @@ type cellSummary struct {
 	addresses                          []string
 	problems                           []api.Health
 	cameras                            map[string]federation.Camera // by ID
+	// coverage is nil while it is unknown.
+	coverage  *api.Coverage
+	timeZones map[string]string // by site
+	// siteCameras has the IDs of the cameras that are not removed, by site and in order.
+	siteCameras map[string][]string
 	// sites are the present and former ones of the cameras, in order.
 	sites []string
 	// cameraCount omits the removed cameras.
@@ -81,11 +86,13 @@ func convertSummary(cellName string, received federation.Summary, summary cellSu
 			Message: fmt.Sprintf("in cell %s, %.1000s", cellName, problem.Message),
 		})
 	}
+	summary.coverage, summary.timeZones = importCoverage(cellName, received.Coverage), received.TimeZones
 	if received.DirectoryVersion == summary.directoryVersion {
 		return &summary
 	}
 	summary.directoryVersion, summary.cameraCount = limitText(received.DirectoryVersion, 64), 0
 	summary.cameras = make(map[string]federation.Camera, len(received.Cameras))
+	summary.siteCameras = map[string][]string{}
 	sites := map[string]bool{}
 	for _, camera := range received.Cameras {
 		if !federation.IsCameraOf(cellName, camera.ID) {
@@ -93,6 +100,7 @@ func convertSummary(cellName string, received federation.Summary, summary cellSu
 		}
 		if summary.cameras[camera.ID] = camera; !camera.IsRemoved {
 			summary.cameraCount++
+			summary.siteCameras[camera.Site] = append(summary.siteCameras[camera.Site], camera.ID)
 		}
 		for _, site := range append(slices.Clip(camera.FormerSites), camera.Site) {
 			sites[limitText(site, cameraspec.MaxTextLength)] = true
