@@ -123,14 +123,16 @@ func (w *cameraWatcher) scheduleAuditRetry(from time.Duration, err error) {
 
 func (w *cameraWatcher) fetchSegments(ctx context.Context, from time.Duration, end time.Time) ([]api.Segment, error) {
 	config := &w.observer.config
-	return FetchReply(ctx, config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Segment, error) {
+	return fetchReplyFrom(ctx, config.Gateways, w.gatewayIndex, func(ctx context.Context,
+		client *apiclient.Client) ([]api.Segment, error) {
 		return client.ListSegments(ctx, w.camera.ID, config.ClusterStart.Add(from), end)
 	})
 }
 
 func (w *cameraWatcher) fetchGaps(ctx context.Context, from time.Duration) ([]api.Gap, error) {
 	config := &w.observer.config
-	return FetchReply(ctx, config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Gap, error) {
+	return fetchReplyFrom(ctx, config.Gateways, w.gatewayIndex, func(ctx context.Context,
+		client *apiclient.Client) ([]api.Gap, error) {
 		return client.ListGaps(ctx, w.camera.ID, config.ClusterStart.Add(from), time.Time{})
 	})
 }

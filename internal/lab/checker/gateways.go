@@ -88,10 +88,15 @@ func (g *Gateways) NewFailoverClient(index int) (*apiclient.Client, error) {
 
 // FetchReply is SendRequest for a request with a short reply, under requestTimeout.
 func FetchReply[T any](ctx context.Context, g *Gateways,
+	request func(context.Context, *apiclient.Client) (T, error)) (T, error) {
+	return fetchReplyFrom(ctx, g, 0, request)
+}
+
+func fetchReplyFrom[T any](ctx context.Context, g *Gateways, firstIndex int,
 	request func(context.Context, *apiclient.Client) (T, error)) (reply T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	err = g.SendRequest(func(client *apiclient.Client) error {
+	err = g.SendRequestFrom(firstIndex, func(client *apiclient.Client) error {
 		reply, err = request(ctx, client)
 		return err
 	})

@@ -27,8 +27,10 @@ const (
 	MaxSettleTime = 40 * time.Second
 
 	// Segment and analysis events are not replayed, so they are taken from this many gateways.
-	liveGatewayCount    = 2
-	maxFilteredCameras  = 2000
+	liveGatewayCount   = 2
+	maxFilteredCameras = 2000
+	// An observer uses one more gateway for each camerasPerGateway cameras. The limits on reads and audits are for each.
+	camerasPerGateway   = 2000
 	maxConcurrentAudits = 128
 	maxConcurrentProbes = 16
 	defaultMaxReadCount = 384
@@ -72,7 +74,7 @@ type Config struct {
 	RecheckTimes []time.Duration
 	// ReadsBackAtEnd verifies every retained segment again after the run.
 	ReadsBackAtEnd bool
-	// MaxReadCount bounds the concurrent reads of segments. Zero selects a default.
+	// MaxReadCount bounds the concurrent reads from each gateway. Zero selects a default.
 	MaxReadCount int
 	ShardIndex   int
 	Logger       *slog.Logger
@@ -99,7 +101,11 @@ func NewObserver(config Config) *Observer {
 	if len(config.Consoles) == 0 {
 		config.Consoles = []*Gateways{config.Gateways}
 	}
-	readCount := cmp.Or(config.MaxReadCount, defaultMaxReadCount)
+	gatewayCount := 1
+	if config.Gateways != nil {
+		gatewayCount = min(1+(len(config.Cameras)-1)/camerasPerGateway, len(config.Gateways.clients))
+	}
+	readCount := cmp.Or(config.MaxReadCount, defaultMaxReadCount) * gatewayCount
 	o := &Observer{
 		startedAt: time.Since(config.Start), rereadSlots: make(chan struct{}, readCount/rereadDivisor),
 		shard: ShardObservation{
@@ -107,7 +113,7 @@ func NewObserver(config Config) *Observer {
 		},
 		config: config, watchers: map[string]*cameraWatcher{},
 		readBuffers: make(chan []byte, readCount), retryLog: rate.Sometimes{Interval: time.Second},
-		auditSlots: make(chan struct{}, maxConcurrentAudits), probeSlots: make(chan struct{}, maxConcurrentProbes),
+		auditSlots: make(chan struct{}, maxConcurrentAudits*gatewayCount), probeSlots: make(chan struct{}, maxConcurrentProbes),
 		result: *newObservations(),
 	}
 	for range readCount {
@@ -115,6 +121,7 @@ func NewObserver(config Config) *Observer {
 	}
 	for index, camera := range config.Cameras {
 		o.watchers[camera.ID] = newCameraWatcher(o, camera, float64(index)/float64(len(config.Cameras)))
+		o.watchers[camera.ID].gatewayIndex = index % gatewayCount
 	}
 	return o
 }

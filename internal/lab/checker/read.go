@@ -48,7 +48,8 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 	o, unread := w.observer, slices.Clone(segments)
 	start, end := o.config.ClusterStart.Add(segments[0].Start), o.config.ClusterStart.Add(segments[len(segments)-1].End)
 	buffer, release := o.acquireReadBuffer(segments[0].isReread())
-	buffer, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
+	buffer, err := fetchReplyFrom(ctx, o.config.Gateways, w.gatewayIndex, func(ctx context.Context,
+		client *apiclient.Client) ([]byte, error) {
 		return client.ReadSegments(ctx, w.camera.ID, start, end, buffer, func(id string, body []byte) {
 			// The audits find a segment that no event has named.
 			if index := slices.IndexFunc(unread, func(tracked *trackedSegment) bool { return tracked.ID == id }); index >= 0 {
@@ -77,7 +78,8 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 func (w *cameraWatcher) readSegment(ctx context.Context, tracked *trackedSegment) {
 	o := w.observer
 	buffer, release := o.acquireReadBuffer(tracked.isReread())
-	buffer, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
+	buffer, err := fetchReplyFrom(ctx, o.config.Gateways, w.gatewayIndex, func(ctx context.Context,
+		client *apiclient.Client) ([]byte, error) {
 		return client.ReadSegment(ctx, w.camera.ID, tracked.ID, buffer[:0])
 	})
 	defer release(buffer)

@@ -43,6 +43,8 @@ type cameraWatcher struct {
 	// phase, in [0, 1), spreads the cameras' periodic requests over time.
 	phase  float64
 	wakeup chan struct{}
+	// gatewayIndex is that of the gateway that gets the requests while it works.
+	gatewayIndex int
 
 	mutex        sync.Mutex
 	segments     []*trackedSegment // in order of Start
