@@ -31,6 +31,7 @@ type commandLine struct {
 
 	Status cli.StatusCommand `cmd:"" group:"Operation" help:"Show the cluster's health, load, storage and repair."`
 	Camera cli.CameraCommand `cmd:"" group:"Operation" help:"Add, inspect, probe, import and remove cameras."`
+	Model  cli.ModelCommand  `cmd:"" group:"Operation" help:"Set the person model of the inference detector."`
 	Site   cli.SiteCommand   `cmd:"" group:"Operation" help:"List sites and set their time zones."`
 	Cell   cli.CellCommand   `cmd:"" group:"Operation" help:"Enroll the clusters of stations at a hub."`
 	Alert  cli.AlertCommand  `cmd:"" group:"Operation" aliases:"alerts" help:"List, watch, acknowledge and resolve alerts."`

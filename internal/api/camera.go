@@ -16,7 +16,7 @@ type CameraSpec struct {
 	Site         string            `json:"site" required:"false"`
 	BitrateMbps  float64           `json:"bitrate_mbps,omitempty" exclusiveMinimum:"0" doc:"The main stream's average rate. Default 4."`
 	Priority     string            `json:"priority,omitempty" doc:"normal (default), high or critical."`
-	Detector     string            `json:"detector,omitempty" doc:"motion (default), inference or synthetic."`
+	Detector     string            `json:"detector,omitempty" doc:"motion, inference, none or synthetic. Default: a stored camera's; for a new one inference if the cluster has a model, and otherwise motion."`
 	Zones        []Zone            `json:"zones" required:"false" doc:"Polygons of [x, y] in 0..1. An empty list is the whole frame."`
 	Detection    *DetectionOptions `json:"detection,omitempty"`
 	ZoneSettings []ZoneSettings    `json:"zone_settings,omitempty" doc:"Names and schedules, by zone index."`
@@ -37,6 +37,8 @@ type DetectionOptions struct {
 	Classes       []int   `json:"classes,omitempty" maxItems:"256" doc:"Inference class indexes that count as an intrusion."`
 	MinConfidence float64 `json:"min_confidence,omitempty" minimum:"0" maximum:"1"`
 	MaxObjectArea float64 `json:"max_object_area,omitempty" minimum:"0" maximum:"1" doc:"Share of the frame above which an object, such as a train, is no intrusion. Default: no limit."`
+	Rotation      int     `json:"rotation,omitempty" doc:"Clockwise degrees by which the picture is turned from upright: 0, 90, 180 or 270."`
+	IgnoreRegions []Zone  `json:"ignore_regions,omitempty" doc:"Polygons of [x, y] in 0..1 in which changes do not count."`
 }
 
 // Camera is a camera's declaration and live state. A reply can be edited and sent back to

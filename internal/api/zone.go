@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -64,4 +65,17 @@ func ParseZones(text string) (zones []Zone, err error) {
 		zones = append(zones, zone)
 	}
 	return zones, nil
+}
+
+// ParseClasses reads a list of a model's class indexes, with or without brackets.
+func ParseClasses(text string) (classes []int, err error) {
+	const maxClassCount = 256
+	for item := range strings.FieldsFuncSeq(text, func(character rune) bool { return strings.ContainsRune("[],; ", character) }) {
+		class, err := strconv.ParseUint(item, 10, 16)
+		if err != nil || len(classes) == maxClassCount {
+			return nil, fmt.Errorf("use at most %d class indexes, such as [0,2]", maxClassCount)
+		}
+		classes = append(classes, int(class))
+	}
+	return classes, nil
 }

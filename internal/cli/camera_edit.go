@@ -20,19 +20,18 @@ type cameraAddCommand struct {
 	SubURL   *string `placeholder:"URL" help:"RTSP URL of the analyzed stream. Without it there is no analysis."`
 	Username *string `help:"User name of the camera's RTSP server."`
 	PasswordOptions
-	Name           *string  `help:"Name that operators see."`
-	Site           *string  `help:"Site, by which access is limited and coverage is grouped."`
-	BitrateMbps    *float64 `placeholder:"4" help:"Average rate of the main stream."`
-	Priority       *string  `help:"normal (default), high or critical."`
-	Detector       *string  `help:"motion (default), inference or synthetic."`
-	Retention      *string  `placeholder:"DURATION" help:"How long its video is kept, such as 90d. \"\" is the cluster's retention."`
-	Confirm        bool     `help:"Accept a shorter retention, which deletes stored video."`
-	Zones          string   `placeholder:"JSON" help:"Polygons of [x, y] in 0..1, such as [[[0,0],[1,0],[1,0.5]]]. [] is the whole frame."`
-	ZoneSettings   string   `placeholder:"JSON" help:"Names and weekly armed periods by zone, such as [{\"name\":\"Track\",\"schedule\":[{\"start\":\"05:00\",\"end\":\"01:00\"}]}]. [] removes them."`
-	MinObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame below which an object is no intrusion. 0 is the detector's default."`
-	MaxObjectArea  *float64 `placeholder:"SHARE" help:"Share of the frame above which an object, such as a train, is no intrusion. 0 is no limit."`
-	TLSFingerprint *string  `name:"tls-fingerprint" placeholder:"HEX" help:"SHA-256 of an rtsps camera's self-signed certificate."`
-	IntraRefresh   *bool    `negatable:"" help:"The camera uses intra refresh without recovery points, and so sends no keyframes."`
+	Name         *string  `help:"Name that operators see."`
+	Site         *string  `help:"Site, by which access is limited and coverage is grouped."`
+	BitrateMbps  *float64 `placeholder:"4" help:"Average rate of the main stream."`
+	Priority     *string  `help:"normal (default), high or critical."`
+	Detector     *string  `help:"motion, inference, none or synthetic. Default: inference if the cluster has a model, and otherwise motion."`
+	Retention    *string  `placeholder:"DURATION" help:"How long its video is kept, such as 90d. \"\" is the cluster's retention."`
+	Confirm      bool     `help:"Accept a shorter retention, which deletes stored video."`
+	Zones        string   `placeholder:"JSON" help:"Polygons of [x, y] in 0..1, such as [[[0,0],[1,0],[1,0.5]]]. [] is the whole frame."`
+	ZoneSettings string   `placeholder:"JSON" help:"Names and weekly armed periods by zone, such as [{\"name\":\"Track\",\"schedule\":[{\"start\":\"05:00\",\"end\":\"01:00\"}]}]. [] removes them."`
+	DetectionFlags
+	TLSFingerprint *string `name:"tls-fingerprint" placeholder:"HEX" help:"SHA-256 of an rtsps camera's self-signed certificate."`
+	IntraRefresh   *bool   `negatable:"" help:"The camera uses intra refresh without recovery points, and so sends no keyframes."`
 }
 
 func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
@@ -58,9 +57,9 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 			return fmt.Errorf("--zone-settings %q is invalid: %w", c.ZoneSettings, err)
 		}
 	}
-	spec.Detection = cmp.Or(spec.Detection, &api.DetectionOptions{})
-	setIfGiven(&spec.Detection.MinObjectArea, c.MinObjectArea)
-	setIfGiven(&spec.Detection.MaxObjectArea, c.MaxObjectArea)
+	if err := c.applyDetectionFlags(&spec); err != nil {
+		return err
+	}
 	setIfGiven(&spec.MainURL, c.MainURL)
 	setIfGiven(&spec.SubURL, c.SubURL)
 	setIfGiven(&spec.Username, c.Username)

@@ -39,7 +39,12 @@ const (
 	DetectorMotion    Detector = "motion"
 	DetectorInference Detector = "inference"
 	DetectorSynthetic Detector = "synthetic"
+	// DetectorNone watches the picture only for blindness. It needs FormatVersion3.
+	DetectorNone Detector = "none"
 )
+
+// UsesDetectNode is false for the methods that run on the capture node.
+func (d Detector) UsesDetectNode() bool { return d != DetectorMotion && d != DetectorNone }
 
 // Zone is a polygon of [x, y] points in 0..1.
 type Zone [][2]float64
@@ -51,7 +56,10 @@ type DetectionOptions struct {
 	Classes       []int   `cbor:"Classes"` // inference class indexes that count as an intrusion
 	MinConfidence float64 `cbor:"MinConfidence"`
 	// MaxObjectArea is the share of the frame above which an object is no intrusion. Zero is no limit.
-	MaxObjectArea float64 `cbor:"MaxObjectArea,omitempty"`
+	MaxObjectArea float64  `cbor:"MaxObjectArea,omitempty"`
+	Rotation      Rotation `cbor:"Rotation,omitempty" since:"3" api:"detection.rotation"`
+	// IgnoreRegions are polygons in which changes do not count.
+	IgnoreRegions []Zone `cbor:"IgnoreRegions,omitempty" since:"3" api:"detection.ignore_regions"`
 }
 
 // CameraSpec is what an operator declares about a camera.

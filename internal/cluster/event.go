@@ -88,6 +88,8 @@ type Alert struct {
 	Object   string `cbor:"Object,omitempty"`
 	Class    *int   `cbor:"Class,omitempty"`
 	ZoneName string `cbor:"ZoneName,omitempty"`
+	// Rotation is the camera's. The boxes are in its turned picture.
+	Rotation Rotation `cbor:"Rotation,omitempty"`
 	// SnapshotNodes are the record nodes to which the snapshot was sent first.
 	SnapshotNodes []string `cbor:"SnapshotNodes,omitempty"`
 	// SameAs is the ID of an alert that the first release delivered instead of this one.

@@ -103,6 +103,10 @@ type Capacity struct {
 	IsFull bool `cbor:"IsFull,omitempty"`
 	// HasFailedDisk is true while DiskBytes leaves out a failed or missing disk.
 	HasFailedDisk bool `cbor:"HasFailedDisk,omitempty"`
+	// HasModel is true for a detect node with a model of its own. CoresPerSubstream is what a capture node has measured
+	// for the guaranteed samples of its mean camera, or zero. Both need FormatVersion3.
+	HasModel          bool    `cbor:"HasModel,omitempty"`
+	CoresPerSubstream float64 `cbor:"CoresPerSubstream,omitempty"`
 }
 
 // NodeReport is the volatile status that a node sends with each heartbeat. Only the section

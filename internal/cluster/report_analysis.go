@@ -72,6 +72,10 @@ type AnalysisReport struct {
 	UsableDetectCount int `cbor:"UsableDetectCount"`
 	// BlindCameras has the cause for each camera that this node owns and that cannot see an intrusion.
 	BlindCameras map[string]BlindCause `cbor:"BlindCameras,omitempty"`
+	// ShedLaneCount is the number of lanes that have lost samples to overload in each of the last seconds.
+	ShedLaneCount int `cbor:"ShedLaneCount,omitempty"`
+	// MotionLaneCount is the number of owned cameras with the motion detector.
+	MotionLaneCount int `cbor:"MotionLaneCount,omitempty"`
 }
 
 // DetectReport is a detect node's load.
@@ -80,6 +84,9 @@ type DetectReport struct {
 	// FramesPerSecond is the current throughput, and CapacityFramesPerSecond the measured maximum.
 	FramesPerSecond         float64 `cbor:"FramesPerSecond"`
 	CapacityFramesPerSecond float64 `cbor:"CapacityFramesPerSecond"`
+	// ModelRevision is that of the cluster's model which the node has last tried to load. ModelError says why that failed.
+	ModelRevision int64  `cbor:"ModelRevision,omitempty"`
+	ModelError    string `cbor:"ModelError,omitempty"`
 }
 
 // LaneStatus is the live state of one camera's analysis.

@@ -73,6 +73,8 @@ type PictureFormat struct {
 	Bounds image.Point // above which a whole picture gives no better result
 	// TakesMosaics is true for a model with a variable input size, whose cost falls with that size.
 	TakesMosaics bool
+	// CPUTime is what a whole picture costs the node, or zero if the model runs elsewhere.
+	CPUTime time.Duration
 }
 
 // Demand says which samples a Sink needs between the guaranteed ones.

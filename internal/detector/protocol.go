@@ -122,3 +122,12 @@ type Fault struct {
 
 // MaxBatchSize is the largest number of frames in a detection batch.
 const MaxBatchSize = 8
+
+// CheckModel runs a model once on a detect node. It answers with the reason why that has failed, or with "".
+const CheckModel rpc.Method[ModelCheck, string] = "detect.v1/CheckModel"
+
+// ModelCheck is an ONNX file.
+type ModelCheck struct {
+	Layout cluster.ModelLayout `cbor:"1,keyasint"`
+	Data   []byte              `cbor:"2,keyasint"`
+}

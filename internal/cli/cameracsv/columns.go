@@ -21,7 +21,6 @@ const (
 	mainURLColumn  = "main_url"
 	usernameColumn = "username"
 	passwordColumn = "password"
-	maxClassCount  = 256
 )
 
 // fields is a camera whose detection options are always present.
@@ -68,6 +67,8 @@ var columns = []column{
 		return strconv.FormatBool(*c.IntraRefresh)
 	}},
 	{name: "retention", parse: parseRetention, format: func(c *fields) string { return c.Retention }},
+	newNumberColumn("rotation", 0, 270, func(c *fields) *int { return &c.Rotation }),
+	{name: "ignore_regions", parse: parseIgnoreRegions, format: func(c *fields) string { return formatList(c.IgnoreRegions) }},
 }
 
 var (
@@ -189,18 +190,17 @@ func parseZoneSettings(camera *fields, text string) (err error) {
 	return err
 }
 
-func parseClasses(camera *fields, text string) error {
-	camera.Classes = nil
-	for item := range strings.FieldsFuncSeq(text, func(character rune) bool {
-		return strings.ContainsRune("[],; ", character)
-	}) {
-		class, err := strconv.ParseUint(item, 10, 16)
-		if err != nil || len(camera.Classes) == maxClassCount {
-			return fmt.Errorf("use at most %d class indexes, such as [0,2]", maxClassCount)
-		}
-		camera.Classes = append(camera.Classes, int(class))
+func parseClasses(camera *fields, text string) (err error) {
+	camera.Classes, err = api.ParseClasses(text)
+	return err
+}
+
+func parseIgnoreRegions(camera *fields, text string) (err error) {
+	camera.IgnoreRegions = nil
+	if text != "" {
+		camera.IgnoreRegions, err = api.ParseZones(text)
 	}
-	return nil
+	return err
 }
 
 func formatList[T any](items []T) string {

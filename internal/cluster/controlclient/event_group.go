@@ -9,7 +9,9 @@ const (
 )
 
 // IsInEveryView reports whether the documents of a kind are sent to every node, and not only to gateways.
-func IsInEveryView(kind string) bool { return kind == NodeRevocationKind || kind == EventGroupKind }
+func IsInEveryView(kind string) bool {
+	return kind == NodeRevocationKind || kind == EventGroupKind || kind == ModelKind
+}
 
 // DecodeEventGroup returns the group of version zero for a document that does not exist.
 func DecodeEventGroup(document Document) (group cluster.EventGroup) {

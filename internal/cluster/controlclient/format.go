@@ -33,5 +33,10 @@ func CheckFieldVersions(settings cluster.Settings, value any) *Error {
 
 // CheckSpecFormat is CheckFieldVersions for requested. A gateway must call it, because an older leader drops such a field.
 func (c *Client) CheckSpecFormat(requested *cluster.CameraSpec) *Error {
+	if requested.Detector == cluster.DetectorNone {
+		if err := CheckClusterVersion(c.GetSettings(), cluster.FormatVersion3, "detector none"); err != nil {
+			return err
+		}
+	}
 	return CheckFieldVersions(c.GetSettings(), requested)
 }

@@ -30,6 +30,8 @@ const (
 	// initialFrameCost and initialFrameInterval describe a 640x360 stream until a stream is measured.
 	initialFrameCost     = time.Millisecond
 	initialFrameInterval = 40 * time.Millisecond
+	// isolatedLoad is that of an ffmpeg process with such a stream, in cores.
+	isolatedLoad = 0.055
 )
 
 // Options configures a Stream.
@@ -85,6 +87,7 @@ type Stream struct {
 	frameCost                     time.Duration // wall time of a predicted frame, with its share of the sink's
 	keyframeCPUTime, frameCPUTime time.Duration // of the companion
 	frameInterval                 time.Duration
+	hasDecoded                    bool
 	crashCount                    int
 	failure                       error
 }
@@ -119,6 +122,20 @@ func (s *Stream) Decode(frame media.Frame) {
 
 // GetSamplingPhase returns the phase of detector.StartsSlot, which follows the keyframes.
 func (s *Stream) GetSamplingPhase() time.Duration { return time.Duration(s.samplingPhase.Load()) }
+
+// GetGuaranteedLoad returns the cores that decoding the guaranteed samples takes, or zero until that has been measured.
+func (s *Stream) GetGuaranteedLoad() float64 {
+	s.stage.mutex.Lock()
+	defer s.stage.mutex.Unlock()
+	switch {
+	case s.isolated != nil:
+		return isolatedLoad
+	case s.usesKeyframes():
+		return s.keyframeCPUTime.Seconds() / detector.GuaranteedInterval.Seconds()
+	default:
+		return s.frameCPUTime.Seconds() / max(s.frameInterval, time.Millisecond).Seconds()
+	}
+}
 
 // SetWeight changes Options.Weight.
 func (s *Stream) SetWeight(weight int) {
@@ -325,10 +342,10 @@ func (s *Stream) recordReply(next *job, reply Reply, hasPicture bool, elapsed ti
 	if frameCount := time.Duration(len(next.frames)); !first.Keyframe {
 		addMeasurement(&s.frameCost, elapsed/frameCount)
 		addMeasurement(&s.frameCPUTime, reply.CPUTime/frameCount)
-	} else if frameCount == 1 {
+	} else if frameCount == 1 && s.hasDecoded { // The first request also opens the decoder.
 		addMeasurement(&s.keyframeCPUTime, reply.CPUTime)
 	}
-	if first.Keyframe && !first.isAccounted {
+	if s.hasDecoded = true; first.Keyframe && !first.isAccounted {
 		s.crashCount = 0
 	}
 	switch {

@@ -75,14 +75,29 @@ func NewDetector(ctx context.Context, config Config, workerCount int) (detector.
 	}
 }
 
+// DescribeForModelCommand returns an error of NewDetector for the file at path in the terms of `faircam model set`.
+func DescribeForModelCommand(err error, path string) error {
+	replacer := strings.NewReplacer(fmt.Sprintf("--inference-model-file %q: ", path), "", "--inference-", "--")
+	return errors.New(strings.ToValidUTF8(replacer.Replace(err.Error()), "?"))
+}
+
+// placeholderLength is the side of the pictures that a node without a model asks for.
+const placeholderLength = 2
+
+// IsPlaceholder reports whether input was made for a node without a model. It shows nothing.
+func IsPlaceholder(input detector.Input) bool {
+	picture, err := detector.ParsePicture(input.Data)
+	return err == nil && picture.Size == image.Pt(placeholderLength, placeholderLength)
+}
+
 // missingModel fails every frame, so that the cameras' status says what to configure.
 type missingModel struct{}
 
 func (missingModel) GetPictureFormat() detector.PictureFormat {
-	return detector.PictureFormat{Bounds: image.Pt(2, 2)}
+	return detector.PictureFormat{Bounds: image.Pt(placeholderLength, placeholderLength)}
 }
 
 func (missingModel) Detect(_ context.Context, inputs []detector.Input) []detector.Result {
-	return slices.Repeat([]detector.Result{{Err: errors.New("no model is configured: start the detect nodes with " +
-		"--inference-model-file or --inference-url, or use the motion detector")}}, len(inputs))
+	return slices.Repeat([]detector.Result{{Err: errors.New("no model is configured: run `faircam model set`, " +
+		"give the detect nodes --inference-model-file or --inference-url, or use the motion detector")}}, len(inputs))
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"image"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
@@ -30,7 +32,11 @@ type Reply struct {
 	Error         string               `cbor:"2,keyasint,omitempty"`
 	PictureBounds [2]int               `cbor:"3,keyasint"`
 	TakesMosaics  bool                 `cbor:"4,keyasint,omitempty"`
+	CPUTime       time.Duration        `cbor:"5,keyasint,omitempty"`
 }
+
+// probeCount runs measure a model's cost. The median omits the first, which allocates its memory.
+const probeCount = 5
 
 // fileDetector runs each picture on one thread of one companion. On a CPU, a batch is no faster than its
 // pictures in turn, so the pictures of a batch go to different companions.
@@ -46,12 +52,19 @@ type fileDetector struct {
 
 func newFileDetector(ctx context.Context, config Config, workerCount int) (*fileDetector, error) {
 	d := &fileDetector{ctx: ctx, config: config, slots: make(chan struct{}, workerCount)}
+	context.AfterFunc(ctx, d.closeProcesses)
 	probe := detector.NewPicture(image.Pt(detector.PictureLength, detector.PictureLength*9/16))
-	reply, err := d.detectPicture(ctx, detector.Input{Data: probe.Encode(probe.Size).Bytes})
-	if err != nil {
-		return nil, fmt.Errorf("--inference-model-file %q: %w", config.ModelFile, err)
+	var cpuTimes [probeCount]time.Duration
+	for index := range cpuTimes {
+		reply, err := d.detectPicture(ctx, detector.Input{Data: probe.Encode(probe.Size).Bytes})
+		if err != nil {
+			return nil, fmt.Errorf("--inference-model-file %q: %w", config.ModelFile, err)
+		}
+		d.format.Bounds, d.format.TakesMosaics = image.Pt(reply.PictureBounds[0], reply.PictureBounds[1]), reply.TakesMosaics
+		cpuTimes[index] = reply.CPUTime
 	}
-	d.format = detector.PictureFormat{Bounds: image.Pt(reply.PictureBounds[0], reply.PictureBounds[1]), TakesMosaics: reply.TakesMosaics}
+	slices.Sort(cpuTimes[:])
+	d.format.CPUTime = cpuTimes[probeCount/2]
 	return d, nil
 }
 
@@ -98,6 +111,16 @@ func (d *fileDetector) detectPicture(ctx context.Context, input detector.Input) 
 		return reply, errors.New(reply.Error)
 	}
 	return reply, nil
+}
+
+// closeProcesses waits for the idle companions, which the end of d.ctx has killed.
+func (d *fileDetector) closeProcesses() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, process := range d.idle {
+		process.Close()
+	}
+	d.idle = nil
 }
 
 // takeProcess returns an idle companion, or starts one.

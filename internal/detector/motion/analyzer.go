@@ -40,6 +40,8 @@ type Analyzer struct {
 	// hasMovingDetection is true if Analyze has last returned an object that is not static.
 	hasMovingDetection bool
 	hasImportedPatch   bool
+	ignoredRegions     []cluster.Zone
+	isIgnored          []bool            // by cell, or nil until it is needed
 	importedAreas      []image.Rectangle // of the background that other analyzers have supplied
 }
 
@@ -57,7 +59,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 		a.followCamera(shift)
 	}
 	cellCount := float64(len(m.current.cells))
-	if m.hasSwitchedInfrared() || float64(m.compareCells()) > maxChangedArea*cellCount {
+	if m.hasSwitchedInfrared() || float64(m.compareCells()-a.clearIgnoredCells(spec.Detection.IgnoreRegions)) > maxChangedArea*cellCount {
 		a.restart(picture)
 		return nil
 	}
@@ -93,6 +95,23 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 	}
 	a.hasMovingDetection = slices.ContainsFunc(detections, func(found detector.Detection) bool { return !found.IsStatic })
 	return detections
+}
+
+// clearIgnoredCells returns the number of changed cells in regions, and marks them as unchanged.
+func (a *Analyzer) clearIgnoredCells(regions []cluster.Zone) (changedCount int) {
+	if len(regions) == 0 {
+		return 0
+	}
+	changed := &a.model.changed
+	if a.isIgnored == nil || !slices.EqualFunc(regions, a.ignoredRegions, slices.Equal) {
+		a.ignoredRegions, a.isIgnored = regions, detector.RasterizeZones(regions, changed.size)
+	}
+	for index, isIgnored := range a.isIgnored {
+		if isIgnored {
+			changedCount, changed.cells[index] = changedCount+int(changed.cells[index]), 0
+		}
+	}
+	return changedCount
 }
 
 func (a *Analyzer) restart(picture detector.Picture) {

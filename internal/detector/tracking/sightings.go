@@ -43,8 +43,23 @@ func getMinConfidence(spec *cluster.CameraSpec, hasChanged bool) float64 {
 // applies the rest, because the detect node can see only crops.
 func MakeModelOptions(spec *cluster.CameraSpec) cluster.DetectionOptions {
 	options := spec.Detection
+	options.Rotation, options.IgnoreRegions = 0, nil
 	options.MinConfidence, options.MinObjectArea = getMinConfidence(spec, true)/2, 0
 	return options
+}
+
+// isIgnored reports whether nearly all of box is in regions, as a poster is. Someone who passes a clock is not.
+func isIgnored(regions []cluster.Zone, box detector.Box) bool {
+	const sideCount = 3
+	for index := range sideCount * sideCount {
+		x, y := (float64(index%sideCount)+0.5)/sideCount, (float64(index/sideCount)+0.5)/sideCount
+		if !slices.ContainsFunc(regions, func(region cluster.Zone) bool {
+			return detector.ContainsPoint(region, box[0]+x*box[2], box[1]+y*box[3])
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 // LocateObjects gives each detection of the whole picture the first armed zone that contains its feet.
@@ -58,7 +73,8 @@ func LocateObjects(spec *cluster.CameraSpec, detections []detector.Detection, is
 	}
 	sightings := make([]Sighting, 0, len(detections))
 	for _, detection := range detections {
-		if spec.Detector == cluster.DetectorInference && detection.Box.GetArea() < spec.Detection.MinObjectArea {
+		if spec.Detector == cluster.DetectorInference && (detection.Box.GetArea() < spec.Detection.MinObjectArea ||
+			isIgnored(spec.Detection.IgnoreRegions, detection.Box)) {
 			continue
 		}
 		detection.Zone = findZone(detection.Box, 0)

@@ -31,10 +31,10 @@ type Stay struct {
 
 // MakeStay returns the stay of an alert's object as of the frame that raised it.
 func MakeStay(event *cluster.Event) Stay {
-	alert := event.Alert
+	alert, makeUpright := event.Alert, event.Alert.Rotation.Invert().RotateBox
 	stay := Stay{
-		First: Position{cmp.Or(alert.Onset, event.Time), cmp.Or(alert.OnsetBox, alert.Box)},
-		Last:  Position{event.Time, alert.Box}, IsOngoing: true, TimeError: alert.TimeError,
+		First: Position{cmp.Or(alert.Onset, event.Time), makeUpright(cmp.Or(alert.OnsetBox, alert.Box))},
+		Last:  Position{event.Time, makeUpright(alert.Box)}, IsOngoing: true, TimeError: alert.TimeError,
 	}
 	if alert.Onset != 0 {
 		stay.EarliestEntry = alert.Onset.Add(-alert.OnsetUncertainty)

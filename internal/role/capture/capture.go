@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
@@ -121,8 +122,9 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	cameras := newSupervisor(shared, recovered)
+	capacity := computeCapacity(env, slotCount, config.SegmentDuration)
 	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{
-		Capacity: computeCapacity(env, slotCount, config.SegmentDuration), Report: cameras.getReport,
+		Capacity: capacity, Report: cameras.getReport,
 		StoresPlaintext: config.StorePlaintext,
 	})
 	if err != nil {
@@ -154,6 +156,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	workers.Go(func() { shared.spool.run(workerContext) })
 	workers.Go(func() { cameras.shedder.monitor.Run(workerContext) })
 	workers.Go(func() { shared.saveRunTime(workerContext) })
+	workers.Go(func() { declareDecodingCost(workerContext, control, shared.dispatcher, capacity) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)
 	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, cameras.listNextKeyframes)
@@ -163,6 +166,17 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	env.SetReady(true)
 	cameras.run(ctx)
 	return nil
+}
+
+// declareDecodingCost keeps admission informed of what this node's cameras cost on this machine.
+func declareDecodingCost(ctx context.Context, control *controlclient.Client, dispatcher *analysis.Dispatcher, capacity cluster.Capacity) {
+	for tick.Sleep(ctx, time.Second) {
+		cost := dispatcher.ReviseCoresPerSubstream(capacity.CoresPerSubstream)
+		if cost != capacity.CoresPerSubstream && control.HasClusterVersion(cluster.FormatVersion3) {
+			capacity.CoresPerSubstream = cost
+			control.SetCapacity(capacity)
+		}
+	}
 }
 
 // computeCapacity offers three quarters of the slots. Admission reserves 1.5 times each declared

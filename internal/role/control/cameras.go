@@ -184,6 +184,10 @@ func (c *cameraService) findShortage(spec *cluster.CameraSpec, current, proposed
 }
 
 func describeShortage(limit placement.Limit, demand placement.Demand) string {
+	if limit.Name == placement.DecodeCPU {
+		return describeLimit(limit, demand) + "; add capture machines or remove cameras. A capture node assumes the full " +
+			"decoding of each substream until one has run on it for 5 s, so add a camera for each node first"
+	}
 	return fmt.Sprintf("%s; add %s machines or remove cameras", describeLimit(limit, demand), limit.Role)
 }
 

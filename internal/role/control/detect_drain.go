@@ -14,7 +14,7 @@ func (n *nodeService) countStrandedLanes(leaving cluster.Node) (count int) {
 		return 0
 	}
 	for _, camera := range n.store.cameras {
-		if camera.RemovedAt == 0 && camera.Spec.SubURL != "" && camera.Spec.Detector != cluster.DetectorMotion {
+		if camera.RemovedAt == 0 && camera.Spec.SubURL != "" && camera.Spec.Detector.UsesDetectNode() {
 			count++
 		}
 	}

@@ -14,6 +14,8 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	case c.executeRead(request, &response):
 	case role != cluster.RoleDetect && c.executeEpochChange(request, &response):
 	case isAdministrator && c.executeAdministrationOnce(request, &response):
+	case role == cluster.RoleDetect && request.FetchDocument != nil && request.FetchDocument.Kind == controlclient.ModelChunkKind:
+		response.Document, response.Err = c.sharedDocuments.fetchDocument(request.FetchDocument)
 	case request.StoredRevision != 0 && role == cluster.RoleRecord:
 		c.holds.storedRevisions[request.Caller] = request.StoredRevision
 		c.holds.confirmHolds()

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAdmissionReservesEncodingAndDecodingForStandbys(t *testing.T) {
-	for _, capacity := range []cluster.Capacity{{EncodeBytesPerSecond: 7.6e6}, {Cores: 0.81}} {
+	for _, capacity := range []cluster.Capacity{{EncodeBytesPerSecond: 7.6e6}, {Cores: 0.81, CoresPerSubstream: 0.06}} {
 		for priority, expectedCount := range map[cluster.Priority]int{
 			cluster.PriorityHigh: 20, cluster.PriorityCritical: 10,
 		} {

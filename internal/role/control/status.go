@@ -170,9 +170,11 @@ func (r *statusReporter) addRedundancyWarnings(status *statusBuilder) {
 		}
 		return len(machines)
 	}
-	roles := []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect}
+	roles := []cluster.Role{cluster.RoleCapture, cluster.RoleRecord}
 	if r.store.isHubWithoutCameras() {
 		roles = []cluster.Role{cluster.RoleRecord}
+	} else if r.store.load.Total.LaneCount > 0 || countMachines(cluster.RoleDetect) > 0 {
+		roles = append(roles, cluster.RoleDetect)
 	}
 	for _, role := range roles {
 		if count, minCount := countMachines(role), placement.GetMinMachineCount(role); count < minCount {

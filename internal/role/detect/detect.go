@@ -6,10 +6,16 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
+	"time"
 
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector"
 )
 
 const (
@@ -17,12 +23,19 @@ const (
 	maxNice    = 19
 	// minCostScale bounds the capacity that admission assumes when there is little calibrated work.
 	minCostScale = 0.05
+	// requestTime is the CPU time of a request beside the model's. A node in a capture node's process shares its cores,
+	// on which the same sample has cost hostedCaptureTime.
+	requestTime, hostedCaptureTime = time.Millisecond, 9 * time.Millisecond
+	// viewCheckInterval bounds the delay of a new model.
+	viewCheckInterval = 250 * time.Millisecond
+	// registrationTimeout bounds the wait for control before the node is ready.
+	registrationTimeout = 2 * time.Second
 )
 
 // Config holds the detect role's flags.
 type Config struct {
 	Workers        int     `help:"Batches that a detect node analyzes at once. Default: one per core."`
-	DetectFPS      float64 `name:"detect-fps" help:"Frames per second that admission counts for this detect node. Default: 400 per worker at the reference cost, 8,000 without calibrated work."`
+	DetectFPS      float64 `name:"detect-fps" help:"Frames per second that admission counts for this detect node. Default: measured for a model file; otherwise 400 per worker at the reference cost, and 8,000 without calibrated work."`
 	DetectNice     int     `default:"7" help:"Increment of the nice value of a detect node's threads, 0 to 19, so that recording wins on a shared machine."`
 	DetectorConfig `embed:""`
 }
@@ -39,10 +52,20 @@ func (c *Config) applyDefaults(common node.Config) error {
 	if c.Workers == 0 {
 		c.Workers = min(max(int(common.Cores), 1), maxWorkers)
 	}
-	if c.DetectFPS == 0 {
-		c.DetectFPS = computeCapacity(c.Workers, max(common.CostScale, minCostScale))
-	}
 	return nil
+}
+
+// getCapacityFPS returns the guaranteed samples a second that the node can analyze if all of each picture changes.
+func (c *Config) getCapacityFPS(common node.Config, modelTime time.Duration) float64 {
+	switch {
+	case c.DetectFPS != 0:
+		return c.DetectFPS
+	case modelTime == 0:
+		return computeCapacity(c.Workers, max(common.CostScale, minCostScale))
+	case common.IsHosted:
+		modelTime += hostedCaptureTime
+	}
+	return math.Ceil(min(float64(c.Workers), common.Cores) / (modelTime + requestTime).Seconds())
 }
 
 // Run serves detection requests until ctx ends.
@@ -54,26 +77,45 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	detectorContext, stopDetectors := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopDetectors()
 	detectorContext = yieldToRecording(detectorContext, env, &config)
-	detectors, err := newDetectors(detectorContext, config.DetectorConfig, config.Workers)
+	executable, _ := os.Executable() // Without it there is no packaged model.
+	own := config.getInferenceConfig(executable)
+	models, err := newModelLoader(detectorContext, own, config.Workers, filepath.Join(env.Config.DataDir, "models"))
 	if err != nil {
 		return err
 	}
-	server := NewServer(env, detectors, config.Workers, config.DetectFPS)
-	defer server.Close()
-
 	capacity := env.GetBaseCapacity()
-	capacity.FramesPerSecond = config.DetectFPS
+	capacity.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat().CPUTime)
+	server := NewServer(env, map[cluster.Detector]detector.Detector{
+		cluster.DetectorSynthetic: config.Synthetic, cluster.DetectorInference: models,
+	}, config.Workers, capacity.FramesPerSecond)
+	defer server.Close()
+	detector.CheckModel.Handle(env.Server, rpc.FromGateway, models.checkModel)
+
 	control, err := controlclient.Connect(ctx, env.GetControlEnvironment(), controlclient.Options{
 		Capacity: capacity,
 		Report: func() cluster.NodeReport {
-			return cluster.NodeReport{Stopping: ctx.Err() != nil, Detect: server.GetReport()}
+			return cluster.NodeReport{Stopping: ctx.Err() != nil, Detect: models.addState(server.GetReport())}
 		},
 	})
 	if err != nil {
 		return err
 	}
 	defer control.Close()
-	env.SetReady(true)
-	<-ctx.Done()
+	connectedAt := time.Now()
+	for isRunning := true; isRunning; isRunning = tick.Sleep(ctx, viewCheckInterval) {
+		next := capacity
+		if models.applyClusterModel(ctx, control) {
+			next.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat().CPUTime)
+		}
+		next.HasModel = (own.ModelFile != "" || own.URL != "") && control.HasClusterVersion(cluster.FormatVersion3)
+		if next != capacity {
+			capacity = next
+			control.SetCapacity(capacity)
+		}
+		// A camera that is added once the node is ready gets the model as its default.
+		if stored, _ := control.GetNode(env.Config.Name); stored.Capacity.HasModel || !capacity.HasModel || time.Since(connectedAt) > registrationTimeout {
+			env.SetReady(true)
+		}
+	}
 	return nil
 }

@@ -176,6 +176,7 @@ func (s *cameraService) prepareCameraChecks(call *request, items []api.CameraInp
 		}
 	}
 	names := &cameraNames{cameras: s.cameras.List(), requestedSites: make(map[string]string, len(items))}
+	names.hasModel = s.control.HasModel()
 	for _, item := range items {
 		names.requestedSites[item.ID] = strings.TrimSpace(item.Site)
 	}
@@ -193,6 +194,9 @@ func (s *cameraService) prepareCameraPut(call *request, input api.CameraInput, p
 	}
 	if err := preconditions.checkETag(fmt.Sprintf("camera %q", input.ID), s.computeCameraETag(&stored)); err != nil {
 		return controlclient.CameraPut{}, err
+	}
+	if strings.TrimSpace(input.Detector) == "" {
+		input.Detector = string(cameraspec.ChooseDefaultDetector(stored.Spec.Detector, names.hasModel))
 	}
 	spec, fieldErrors := cameraspec.Parse(input, stored.Spec)
 	if len(fieldErrors) > 0 {

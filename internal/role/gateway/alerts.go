@@ -161,7 +161,7 @@ func (s *alertService) convertAlert(event *cluster.Event) api.Alert {
 		RaisedAt: cmp.Or(event.Alert.RaisedAt, event.Time).Std(),
 		Detector: string(event.Alert.Detector), Zone: event.Alert.Zone, Box: event.Alert.Box,
 		Confidence: event.Alert.Confidence, Object: event.Alert.Object, Class: event.Alert.Class,
-		ZoneName: event.Alert.ZoneName, Position: cluster.GetFootPosition(event.Alert.Box),
+		ZoneName: event.Alert.ZoneName, Position: event.Alert.Rotation.GetFootPosition(event.Alert.Box),
 		OnsetTime: api.ConvertOptionalTime(event.Alert.Onset), TimeErrorMillis: event.Alert.TimeError.Milliseconds(),
 	}
 	if event.Import != nil {

@@ -175,6 +175,7 @@ func (s *server) buildAdministration() {
 		env: s.env, control: s.control, cameras: s.cameras, monitor: s.monitor, authorizer: s.authorizer, directory: s.directory,
 		proxy: s.proxy,
 	}).addRoutes(s.router)
+	(&modelService{control: s.control, client: s.env.Client}).addRoutes(s.router)
 	(&accountService{
 		env: s.env, control: s.control, auth: s.auth, cookieName: s.auth.GetCookieName(), authorizer: s.authorizer,
 		view: s.view, directory: s.directory, lists: s.lists,

@@ -31,7 +31,8 @@ func (s spellings) checkName(location, name string) error {
 
 // cameraNames checks the IDs and the sites of the cameras in one request.
 type cameraNames struct {
-	cameras []cluster.Camera
+	hasModel bool // read once for a batch
+	cameras  []cluster.Camera
 	// requestedSites is by camera ID. A site that all its cameras leave is not in use, so one request can rename it.
 	requestedSites map[string]string
 	ids, sites     spellings

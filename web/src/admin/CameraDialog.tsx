@@ -3,9 +3,11 @@ import { probeSpec, putCamera } from '../api/commands';
 import { DETECTORS, PRIORITIES, type Camera, type CameraSpec } from '../api/types';
 import { trackFirstConnection } from '../camera/camera-health';
 import { Probe } from '../camera/Probe';
+import { formatIdentifier } from '../lib/format';
 import { siteNames, storeCamera } from '../state/directory';
 import { Dialog, sendWithOverride } from '../ui/Dialog';
 import { SelectField, TextField } from '../ui/fields';
+import { createDetectionDraft, DetectionFields, parseDetectionDraft } from './DetectionFields';
 
 const DEFAULT_SPEC: CameraSpec = {
   main_url: '',
@@ -15,23 +17,18 @@ const DEFAULT_SPEC: CameraSpec = {
   site: '',
   bitrate_mbps: 4,
   priority: 'normal',
-  detector: 'motion',
+  detector: '',
   zones: [],
 };
 const CONNECTION_FIELDS = ['main_url', 'sub_url', 'username', 'password', 'tls_fingerprint'] as const;
-
-const PERCENT = 100;
 
 /** Edits camera, or adds one when it is undefined. */
 export function CameraDialog({ camera }: { camera?: Camera }) {
   const [id, setId] = useState(camera?.id ?? '');
   const [fields, setFields] = useState<CameraSpec>(camera ?? DEFAULT_SPEC);
   const [bitrate, setBitrate] = useState(String(fields.bitrate_mbps));
-  const [maxArea, setMaxArea] = useState(
-    String(Number(((fields.detection?.max_object_area ?? 0) * PERCENT).toFixed(4)) || ''),
-  );
-  const detection = { ...fields.detection, max_object_area: Number(maxArea) / PERCENT };
-  const spec = { ...fields, detection, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
+  const [detectionDraft, setDetectionDraft] = useState(() => createDetectionDraft(fields.detection));
+  const spec = { ...fields, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
   const hasSchedule = fields.zone_settings?.some(({ schedule }) => schedule?.length);
   const connection = Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]]));
   const bindText = (name: 'name' | 'site' | 'detector' | 'retention' | (typeof CONNECTION_FIELDS)[number]) => ({
@@ -40,13 +37,13 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
   });
 
   async function saveCamera() {
-    if (Number(maxArea) < 0 || Number(maxArea) > PERCENT)
-      throw new Error(`Largest object: ${maxArea}% is invalid: enter 0 to ${PERCENT}.`);
+    parseDetectionDraft(detectionDraft); // An invalid field is reported before any confirmation.
     if ((spec.retention ?? '') === (camera?.retention ?? '')) return sendCamera(false);
     return sendWithOverride(`Change the retention of ${id}?`, 'Confirm the deletion', sendCamera);
   }
   async function sendCamera(confirm: boolean) {
-    const saved = await putCamera(id, confirm ? { ...spec, confirm } : spec, camera?.etag);
+    const body = { ...spec, detection: parseDetectionDraft(detectionDraft) };
+    const saved = await putCamera(id, confirm ? { ...body, confirm } : body, camera?.etag);
     storeCamera(saved);
     if (camera?.state === 'removed' || CONNECTION_FIELDS.some((name) => spec[name] !== camera?.[name]))
       void trackFirstConnection(saved);
@@ -93,7 +90,12 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
           value={fields.priority}
           onChange={(priority) => setFields({ ...fields, priority })}
         />
-        <SelectField label="Detector" options={DETECTORS} {...bindText('detector')} />
+        <SelectField
+          label="Detector"
+          options={camera ? DETECTORS : ['', ...DETECTORS]}
+          formatOption={(detector) => (detector ? formatIdentifier(detector) : 'The model if there is one')}
+          {...bindText('detector')}
+        />
         <TextField label="Bitrate (Mbit/s)" type="number" required value={bitrate} onChange={setBitrate} />
       </div>
       <TextField
@@ -102,14 +104,7 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         hint="Such as 90d or 36h. Before anything is deleted, you are asked."
         {...bindText('retention')}
       />
-      <TextField
-        label="Largest object (% of the picture)"
-        type="number"
-        placeholder="No limit"
-        hint="A larger one, such as a train, raises no alert."
-        value={maxArea}
-        onChange={setMaxArea}
-      />
+      <DetectionFields draft={detectionDraft} onChange={setDetectionDraft} />
       <Probe key={JSON.stringify(connection)} sendProbe={() => probeSpec(connection, camera?.id)} />
     </Dialog>
   );

@@ -31,7 +31,7 @@ export const ROLES = ['viewer', 'operator', 'admin'] as const;
 export type Role = (typeof ROLES)[number];
 export const PRIORITIES = ['normal', 'high', 'critical'] as const;
 export type Priority = (typeof PRIORITIES)[number];
-export const DETECTORS = ['motion', 'inference', 'synthetic'] as const;
+export const DETECTORS = ['motion', 'inference', 'none', 'synthetic'] as const;
 
 export interface Page<Item> {
   items: Item[];

@@ -18,6 +18,7 @@ func Serve(modelPath, libraryPath string) error {
 	runner, err := OpenModel(modelPath, libraryPath, true)
 	var model *inference.Model
 	return companion.Serve(func(request inference.Request, payload []byte) (inference.Reply, []byte) {
+		start := companion.ReadCPUTime()
 		if model == nil {
 			model = inference.NewModel(runner, request.Layout, "model file")
 		}
@@ -26,6 +27,7 @@ func Serve(modelPath, libraryPath string) error {
 		format := model.GetPictureFormat()
 		reply := inference.Reply{
 			Detections: result.Detections, PictureBounds: [2]int{format.Bounds.X, format.Bounds.Y}, TakesMosaics: format.TakesMosaics,
+			CPUTime: companion.ReadCPUTime() - start,
 		}
 		if result.Err != nil {
 			reply.Error = strings.ToValidUTF8(result.Err.Error(), "?")

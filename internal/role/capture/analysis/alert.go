@@ -72,7 +72,7 @@ func (l *Lane) applyDetections(frame analysisFrame, detections []detector.Detect
 func (l *Lane) locateObjects(frame analysisFrame, detections []detector.Detection) []tracking.Sighting {
 	isArmed := func(zone int) bool { return l.isArmed(zone, frame.time) }
 	if frame.isPicture {
-		return tracking.LocateObjects(&l.camera.Spec, detections, isArmed)
+		return tracking.LocateObjects(&l.upright, detections, isArmed)
 	}
 	return tracking.MergeZones(detections, isArmed)
 }
@@ -98,11 +98,11 @@ func (l *Lane) extendStays() {
 }
 
 func (l *Lane) makeAlertEvent(track *tracking.Track) cluster.Event {
-	found := track.Detection
+	found, rotation := track.Detection, l.upright.Detection.Rotation
 	details := &cluster.Alert{
 		Detector: l.camera.Spec.Detector, Zone: found.Zone, ZoneName: l.camera.Spec.GetZoneSettings(found.Zone).Name,
-		Box: found.Box, Confidence: found.Confidence, Object: found.Object, Class: found.Class,
-		Node: l.dispatcher.config.NodeName, AnalyzerStart: l.alerts.openedAt, OnsetBox: track.EntryBox,
+		Box: rotation.RotateBox(found.Box), Rotation: rotation, Confidence: found.Confidence, Object: found.Object, Class: found.Class,
+		Node: l.dispatcher.config.NodeName, AnalyzerStart: l.alerts.openedAt, OnsetBox: rotation.RotateBox(track.EntryBox),
 		TimeError: l.timeErrors.getTimeError(track.LastSeen),
 	}
 	if track.ObservedBeforeEntry > 0 {

@@ -66,7 +66,8 @@ type Lane struct {
 
 	// The dispatcher's mutex protects the rest.
 	camera    cluster.Camera
-	pool      *pool // nil for a method that needs no detect node, and after Close
+	upright   cluster.CameraSpec // see makeUpright
+	pool      *pool              // nil for a method that needs no detect node, and after Close
 	closed    bool
 	sampler   sampler
 	tracker   *tracking.Tracker
@@ -93,7 +94,7 @@ type Lane struct {
 	skipCounts     map[string]uint64 // includes detector.NotSampled
 	newestAnalyzed clock.Time
 	lastResultID   uint64 // of the request that newestAnalyzed is from
-	rate           rateWindow
+	rate, shedRate rateWindow
 	// detectorError is set from a failed frame until the next analyzed one.
 	detectorError string
 	// failedConnections have returned an error for this lane, the last of them at failedAt.
@@ -159,7 +160,8 @@ func (l *Lane) Update(camera cluster.Camera) {
 		!reflect.DeepEqual(previous.Zones, next.Zones) || !reflect.DeepEqual(previous.Detection, next.Detection)
 	l.pictures.mutex.Lock()
 	defer l.pictures.mutex.Unlock()
-	l.pictures.configure(*next, restarts)
+	upright := makeUpright(*next)
+	l.pictures.configure(upright, restarts)
 	l.configureStream(camera.ID, next)
 
 	d.mutex.Lock()
@@ -167,14 +169,14 @@ func (l *Lane) Update(camera cluster.Camera) {
 	if restarts {
 		l.leavePool()
 		l.tracker, l.lastResultID = tracking.NewTracker(tracking.MakeConfig(next)), d.lastRequestID
-		l.planner = mosaic.NewPlanner(next.Zones)
-		if next.Detector != cluster.DetectorMotion {
+		l.planner = mosaic.NewPlanner(upright.Zones)
+		if next.Detector.UsesDetectNode() {
 			l.pool = d.getPool(next.Detector)
 			l.pool.laneCounts[camera.ID]++
 		}
 		d.lanes[l] = struct{}{}
 	}
-	if !isDecoded(next.Detector) {
+	if l.upright = upright; !isDecoded(next.Detector) {
 		l.blindCause = ""
 	}
 	hasMoved := l.camera.Owner != camera.Owner || l.camera.LastMove != camera.LastMove
@@ -213,7 +215,18 @@ func (l *Lane) Close() {
 }
 
 func isDecoded(method cluster.Detector) bool {
-	return method == cluster.DetectorMotion || method == cluster.DetectorInference
+	return method == cluster.DetectorMotion || method == cluster.DetectorInference || method == cluster.DetectorNone
+}
+
+// makeUpright returns spec with its polygons in the upright picture. A lane detects and tracks in those coordinates, and
+// converts only its alerts and their snapshots back.
+func makeUpright(spec cluster.CameraSpec) cluster.CameraSpec {
+	if !isDecoded(spec.Detector) {
+		spec.Detection.Rotation = 0
+	}
+	rotation := spec.Detection.Rotation.Invert()
+	spec.Zones, spec.Detection.IgnoreRegions = rotation.RotateZones(spec.Zones), rotation.RotateZones(spec.Detection.IgnoreRegions)
+	return spec
 }
 
 // configureStream keeps an existing decoder, which would otherwise wait for a keyframe.

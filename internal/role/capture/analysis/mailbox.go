@@ -49,7 +49,10 @@ func (l *Lane) fillMailbox(frame analysisFrame, now time.Time) {
 	} else {
 		l.discardMailbox(l.mailboxReason)
 	}
-	l.mailbox, l.mailboxReason, l.emittedAt = frame, reason, now
+	l.mailbox, l.mailboxReason = frame, reason
+	if !frame.isUnchanged { // A quiet camera's refresh is no demand for a share.
+		l.emittedAt = now
+	}
 	l.due = l.due || decision == sampled
 	if l.due {
 		l.scheduleMailbox(now)

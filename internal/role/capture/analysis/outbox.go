@@ -54,7 +54,7 @@ func (d *Dispatcher) publishAlerts(batch []outgoingAlert, sub, main *media.Param
 		data := next.frame.data
 		if next.frame.isPicture && snapshots[data] == nil {
 			picture, _ := detector.ParsePicture(data.Bytes) // Picture.Encode has made it.
-			snapshots[data] = picture.EncodeSnapshot(sub, main)
+			snapshots[data] = picture.RotateInto(new([]byte), next.event.Alert.Rotation).EncodeSnapshot(sub, main)
 		}
 		next.event.Snapshot = snapshots[data]
 		data.Release()

@@ -32,7 +32,8 @@ type pictureSink struct {
 
 	// mutex is taken before the dispatcher's.
 	mutex          sync.Mutex
-	spec           cluster.CameraSpec
+	spec           cluster.CameraSpec // upright
+	uprightData    []byte             // of a rotated camera's last picture
 	blindness      blindness.Monitor
 	changes        *change.Detector
 	motion         motion.Analyzer
@@ -44,16 +45,17 @@ type pictureSink struct {
 
 // configure runs under s.mutex. New zones accept the camera's current view, and any other change its direction.
 func (s *pictureSink) configure(spec cluster.CameraSpec, restarts bool) {
-	if !reflect.DeepEqual(s.spec.Zones, spec.Zones) {
+	hasTurned := s.spec.Detection.Rotation != spec.Detection.Rotation
+	if hasTurned || !reflect.DeepEqual(s.spec.Zones, spec.Zones) {
 		s.blindness.ForgetView()
 	} else if !reflect.DeepEqual(s.spec, spec) {
 		s.blindness.AcceptDirection()
 	}
-	if s.spec.Detector != spec.Detector {
-		s.motion = motion.Analyzer{}
+	if hasTurned || s.spec.Detector != spec.Detector {
+		s.motion, s.background = motion.Analyzer{}, mosaic.Background{}
 	}
 	if restarts {
-		s.changes = change.NewDetector(nil)
+		s.changes = change.NewDetector(spec.Detection.IgnoreRegions)
 	}
 	s.spec = spec
 }
@@ -69,6 +71,7 @@ func (s *pictureSink) isWithinReach(regions []image.Rectangle, size image.Point)
 func (s *pictureSink) HasChanged(picture detector.Picture) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	picture = picture.RotateInto(&s.uprightData, s.spec.Detection.Rotation.Invert())
 	return s.isWithinReach(s.changes.ComparePicture(picture), picture.Size)
 }
 
@@ -76,6 +79,7 @@ func (s *pictureSink) HasChanged(picture detector.Picture) bool {
 func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isGuaranteed bool) detector.Demand {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	picture = picture.RotateInto(&s.uprightData, s.spec.Detection.Rotation.Invert())
 	blindCause, regions := s.blindness.ObservePicture(captureTime, picture), s.changes.ObservePicture(picture)
 	background := s.background
 	var detections []detector.Detection
@@ -134,6 +138,8 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isG
 func (s *pictureSink) getDemand(captureTime clock.Time, now time.Time) detector.Demand {
 	isActive, hasShare := captureTime.Sub(s.activeAt).Abs() < quietDelay, s.lane.hasSpareShare(now)
 	switch {
+	case s.spec.Detector == cluster.DetectorNone:
+		return detector.DemandNone
 	case isActive && hasShare:
 		return detector.DemandAll
 	case isActive:

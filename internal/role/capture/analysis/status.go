@@ -80,6 +80,7 @@ func (d *Dispatcher) updateSamplingRates(elapsed time.Duration) {
 	defer d.mutex.Unlock()
 	for lane := range d.lanes {
 		lane.rate.update(lane.analyzedCount, elapsed)
+		lane.shedRate.update(1+lane.skipCounts[skipOverload]+lane.skipCounts[detector.SkipDecoderOverloaded], elapsed)
 	}
 }
 
@@ -191,6 +192,12 @@ func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 		LaneCounts: map[cluster.Priority]int{}, BlindCameras: map[string]cluster.BlindCause{},
 	}
 	for lane := range d.lanes {
+		if lane.alerts.isOwner && !slices.Contains(lane.shedRate.counts[:], 0) {
+			report.ShedLaneCount++
+		}
+		if lane.alerts.isOwner && lane.camera.Spec.Detector == cluster.DetectorMotion {
+			report.MotionLaneCount++
+		}
 		if lane.hasDemand(now) {
 			report.LaneCounts[lane.camera.Spec.Priority]++
 		}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,8 +10,9 @@ import (
 )
 
 const (
-	// decodeCoresPerCamera is the measured cost of decoding one substream with ffmpeg.
-	decodeCoresPerCamera = 0.06
+	// unmeasuredSubstreamCores applies to a capture node until it has measured a camera. It is the cost of 640x360 at
+	// 1 Mbit/s if every frame must be decoded.
+	unmeasuredSubstreamCores = 0.03
 	// rateHeadroom lets every camera exceed its declared bitrate by half.
 	rateHeadroom = 2.0 / 3
 	// MaxCaptureShare is the largest share of any capture resource that admission reserves.
@@ -21,6 +23,9 @@ const (
 
 // DiskBandwidth is the Name of the Limit on the record nodes' disk write rate.
 const DiskBandwidth = "disk_bandwidth"
+
+// DecodeCPU is the Name of the Limit on the substreams whose guaranteed samples the capture nodes can decode.
+const DecodeCPU = "decode_cpu"
 
 // resource is one dimension of admission.
 type resource struct {
@@ -55,9 +60,11 @@ var resources = []resource{
 		},
 	},
 	{
-		"decode_cpu", "cores", cluster.RoleCapture, MaxCaptureShare,
-		func(c cluster.Capacity) float64 { return c.Cores },
-		func(d Demand, _ storageSettings) float64 { return float64(d.DecoderCount) * decodeCoresPerCamera },
+		DecodeCPU, "substreams", cluster.RoleCapture, MaxCaptureShare,
+		func(c cluster.Capacity) float64 {
+			return c.Cores / cmp.Or(c.CoresPerSubstream, unmeasuredSubstreamCores)
+		},
+		func(d Demand, _ storageSettings) float64 { return float64(d.DecoderCount) },
 	},
 	{"record_network", "B/s", cluster.RoleRecord, rateHeadroom, getNetworkSupply, getReplicatedRate},
 	{

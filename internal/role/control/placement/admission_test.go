@@ -11,7 +11,7 @@ import (
 
 // analyzedCamera has a main stream of 500,000 B/s and a substream of 125,000 B/s.
 var analyzedCamera = GetDemand(&cluster.CameraSpec{
-	BitrateMbps: 4, SubURL: "rtsp://camera.invalid/sub", Detector: cluster.DetectorMotion,
+	BitrateMbps: 4, SubURL: "rtsp://camera.invalid/sub", Detector: cluster.DetectorInference,
 })
 
 func admitUntilRefused(nodes nodeMap) (admittedCount int64, resource string) {
@@ -41,7 +41,7 @@ func TestEachResourceKeepsOneMachineInReserve(t *testing.T) {
 	}{
 		"capture_network": {cluster.RoleCapture, cluster.Capacity{NetworkBytesPerSecond: 1e8}, 118},
 		"encoder_cpu":     {cluster.RoleCapture, cluster.Capacity{EncodeBytesPerSecond: 1e8}, 266},
-		"decode_cpu":      {cluster.RoleCapture, cluster.Capacity{Cores: 6}, 150},
+		"decode_cpu":      {cluster.RoleCapture, cluster.Capacity{Cores: 6, CoresPerSubstream: 0.01}, 900},
 		"record_network":  {cluster.RoleRecord, cluster.Capacity{NetworkBytesPerSecond: 1e8}, 133},
 		"disk_bandwidth":  {cluster.RoleRecord, cluster.Capacity{DiskBytesPerSecond: 1e8}, 200},
 		"disk_space":      {cluster.RoleRecord, cluster.Capacity{DiskBytes: 101e9}, 183},

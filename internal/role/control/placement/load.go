@@ -20,7 +20,7 @@ type Demand struct {
 	CameraCount        int64
 	MainBytesPerSecond int64
 	SubBytesPerSecond  int64
-	LaneCount          int64 // cameras with analysis
+	LaneCount          int64 // cameras that detect nodes analyze
 	DecoderCount       int64 // cameras whose substream ffmpeg decodes
 	// StandbyBytesPerSecond is the video that standbys encode and do not store.
 	StandbyBytesPerSecond int64
@@ -52,7 +52,9 @@ func GetDemand(spec *cluster.CameraSpec) Demand {
 	demand := Demand{CameraCount: 1, MainBytesPerSecond: max(1, int64(math.Round(spec.BitrateMbps*1e6/8)))}
 	demand.SegmentOverheadBytes = min(segmentOverheadBytes, demand.MainBytesPerSecond)
 	if spec.SubURL != "" {
-		demand.LaneCount = 1
+		if spec.Detector.UsesDetectNode() {
+			demand.LaneCount = 1
+		}
 		demand.SubBytesPerSecond = min(demand.MainBytesPerSecond/substreamDivisor, maxSubstreamBytesPerSecond)
 		if spec.Detector != cluster.DetectorSynthetic {
 			demand.DecoderCount = 1

@@ -25,10 +25,7 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 	for index, zone := range spec.Zones {
 		public.Zones[index] = api.Zone(zone)
 	}
-	if options := spec.Detection; options.MinObjectArea != 0 || options.DwellMillis != 0 || len(options.Classes) > 0 ||
-		options.MinConfidence != 0 || options.MaxObjectArea != 0 {
-		public.Detection = new(api.DetectionOptions(options))
-	}
+	public.Detection = formatDetection(spec.Detection)
 	return public
 }
 

@@ -53,11 +53,11 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 	}
 	p.spec = cluster.CameraSpec{
 		Username: input.Username, Name: strings.TrimSpace(input.Name), Site: strings.TrimSpace(input.Site),
-		BitrateMbps: cmp.Or(input.BitrateMbps, defaultBitrateMbps), Zones: p.parseZones(input.Zones),
+		BitrateMbps: cmp.Or(input.BitrateMbps, defaultBitrateMbps), Zones: p.parsePolygons("body.zones", input.Zones),
 		Priority: parseChoice(p, "body.priority", input.Priority, cluster.PriorityNormal, cluster.PriorityHigh,
 			cluster.PriorityCritical),
 		Detector: parseChoice(p, "body.detector", input.Detector, cluster.DetectorMotion, cluster.DetectorInference,
-			cluster.DetectorSynthetic),
+			cluster.DetectorNone, cluster.DetectorSynthetic),
 		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint), IntraRefresh: input.IntraRefresh,
 	}
 	p.spec.Retention = p.parseRetention(input.Retention)
@@ -65,7 +65,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 		p.spec.Password = *input.Password
 	}
 	if input.Detection != nil {
-		p.spec.Detection = cluster.DetectionOptions(*input.Detection)
+		p.spec.Detection = p.parseDetection(*input.Detection)
 	}
 	if input.BitrateMbps < 0 || input.BitrateMbps > maxBitrateMbps {
 		p.addError("body.bitrate_mbps", input.BitrateMbps,
@@ -176,14 +176,14 @@ func (p *parser) checkTexts() {
 	}
 }
 
-func (p *parser) parseZones(zones []api.Zone) []cluster.Zone {
+func (p *parser) parsePolygons(field string, zones []api.Zone) []cluster.Zone {
 	if len(zones) > maxZoneCount {
-		p.addError("body.zones", nil, fmt.Sprintf("it has %d zones: use at most %d", len(zones), maxZoneCount))
+		p.addError(field, nil, fmt.Sprintf("it has %d zones: use at most %d", len(zones), maxZoneCount))
 		return nil
 	}
 	var parsed []cluster.Zone
 	for index, zone := range zones {
-		location := fmt.Sprintf("body.zones[%d]", index)
+		location := fmt.Sprintf("%s[%d]", field, index)
 		isOutside := func(point [2]float64) bool { return min(point[0], point[1]) < 0 || max(point[0], point[1]) > 1 }
 		if len(zone) < 3 || len(zone) > maxZonePoints {
 			p.addError(location, nil, fmt.Sprintf("it has %d points: use a polygon of 3 to %d points", len(zone), maxZonePoints))
@@ -193,7 +193,7 @@ func (p *parser) parseZones(zones []api.Zone) []cluster.Zone {
 				"use x and y from 0 to 1, as shares of the frame's width and height")
 		} else if computeFanArea(zone) < minZoneArea {
 			p.addError(location, fmt.Sprint(zone),
-				"its points lie on one line, so it could never alert: use a polygon with an area")
+				"its points lie on one line, so nothing is inside it: use a polygon with an area")
 		}
 		parsed = append(parsed, cluster.Zone(zone))
 	}

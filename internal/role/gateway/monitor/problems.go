@@ -25,7 +25,7 @@ func getProblemKey(problem api.Health) problemKey {
 // noticeKinds describe how the cluster is built, not something that has failed.
 var noticeKinds = []string{
 	"no_slack", "no_disk_isolation", "no_control_redundancy", "event_group_in_one_domain",
-	"failure_domain_critical", "failure_domain_unnamed", "downtime_unconfirmed", "standby_without_video",
+	"failure_domain_critical", "failure_domain_unnamed", "downtime_unconfirmed", "standby_without_video", kindMotionDetector,
 }
 
 // criticalKinds need an operator at once.
@@ -53,7 +53,7 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 		}
 	}
 	if status.SamplingFPS < cluster.MaxSamplingFPS {
-		addProblem("detection_overload", "",
+		addProblem(kindDetectionOverload, "",
 			fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
 	}
 	return problems

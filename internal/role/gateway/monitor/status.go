@@ -51,7 +51,7 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 			status.Storage.CapacitySeconds = float64(status.Storage.CapacityBytes) / resource.Reserved
 		}
 	}
-	status.Problems = listProblems(report.Warnings, status)
+	status.Problems = listProblems(slices.Concat(report.Warnings, listDetectionWarnings(report.Nodes)), status)
 	status.Healthy = !slices.ContainsFunc(status.Problems, func(problem api.Health) bool { return !problem.Notice })
 	return status
 }

@@ -1,0 +1,37 @@
+package detect
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/detector/inference"
+)
+
+func TestPackagedModelAppliesUnlessAFlagNamesAnother(t *testing.T) {
+	root := t.TempDir()
+	directory, executable := filepath.Join(root, "lib/faircam/inference"), filepath.Join(root, "bin/faircam")
+	require.Zero(t, DetectorConfig{}.getInferenceConfig(executable))
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	model, library := filepath.Join(directory, "model.onnx"), filepath.Join(directory, "libonnxruntime.so")
+	for _, path := range []string{model, library} {
+		require.NoError(t, os.WriteFile(path, nil, 0o600))
+	}
+	require.Equal(t, inference.Config{ModelFile: model, RuntimeLibrary: library}, DetectorConfig{}.getInferenceConfig(executable))
+	require.Empty(t, DetectorConfig{Inference: inference.Config{URL: "http://triton"}}.getInferenceConfig(executable).ModelFile)
+	require.Equal(t, "other", DetectorConfig{OnnxruntimeLibrary: "other"}.getInferenceConfig(executable).RuntimeLibrary)
+}
+
+func TestCapacityFollowsTheModelsCost(t *testing.T) {
+	config, machine := Config{Workers: 4}, node.Config{Cores: 4}
+	require.InDelta(t, 400, config.getCapacityFPS(machine, 9*time.Millisecond), 1)
+	require.InDelta(t, 40, config.getCapacityFPS(machine, 99*time.Millisecond), 1)
+	machine.IsHosted = true
+	require.Less(t, config.getCapacityFPS(machine, 9*time.Millisecond), 220.0, "the same cores decode")
+	config.DetectFPS = 7
+	require.InDelta(t, 7, config.getCapacityFPS(machine, 9*time.Millisecond), 0)
+}
