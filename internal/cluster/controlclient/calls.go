@@ -9,7 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// camerasPerCall bounds the size of one request or reply.
+// camerasPerCall bounds the time for which the leader executes one request.
 const camerasPerCall = 250
 
 // FetchCamera reads any camera linearizably.
@@ -27,12 +27,13 @@ func (c *Client) FetchCamera(ctx context.Context, id string) (cluster.Camera, er
 // FetchCameras reads cameras linearizably, omitting those that do not exist.
 func (c *Client) FetchCameras(ctx context.Context, ids []string) ([]cluster.Camera, error) {
 	var cameras []*cluster.Camera
-	for chunk := range slices.Chunk(ids, camerasPerCall) {
+	for len(ids) > 0 {
+		chunk := ids[:min(len(ids), camerasPerCall)]
 		response, err := c.call(ctx, Request{FetchCameras: &FetchCamerasRequest{IDs: chunk}})
 		if err != nil {
 			return nil, err
 		}
-		cameras = append(cameras, response.Cameras...)
+		cameras, ids = append(cameras, response.Cameras...), ids[len(chunk)-response.OmittedIDCount:]
 	}
 	return copyCameras(cameras), nil
 }

@@ -69,6 +69,7 @@ type Request struct {
 	PutDocument        *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
 	DeleteDocument     *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
 	Recover            *RecoverRequest      `cbor:"Recover,omitempty"`
+	StageDocuments     *DocumentPage        `cbor:"StageDocuments,omitempty"`
 	Retention          *RetentionRequest    `cbor:"Retention,omitempty"`
 	MergeRecord        *Record              `cbor:"MergeRecord,omitempty"`
 	StoredRevision     int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
@@ -92,6 +93,8 @@ type Response struct {
 	Document      *Document              `cbor:"Document,omitempty"`
 	Status        *Status                `cbor:"Status,omitempty"`
 	RepairTargets []cluster.RepairTarget `cbor:"RepairTargets,omitempty"`
+	// OmittedIDCount is the number of final FetchCamerasRequest.IDs that did not fit. It is zero before cluster.FormatVersion3.
+	OmittedIDCount int `cbor:"OmittedIDCount,omitempty"`
 	// IsMerged means that a MergeRecord may have changed the state.
 	IsMerged     bool             `cbor:"IsMerged,omitempty"`
 	AccessCopies AccessCopyCounts `cbor:"AccessCopies,omitzero"`
@@ -184,6 +187,9 @@ type RecoverRequest struct {
 	ParentRevision   int64 `cbor:"ParentRevision,omitempty"`
 	// CameraIDs lists every camera of the view if HasAllDocuments and Revision are set.
 	CameraIDs []string `cbor:"CameraIDs,omitempty"`
+	// PageCount, unless zero, replaces Documents with the DocumentPage values of UploadID.
+	PageCount int    `cbor:"PageCount,omitempty"`
+	UploadID  uint64 `cbor:"UploadID,omitempty"`
 	// HasAllDocuments means that a document which is absent from Documents was deleted.
 	HasAllDocuments bool              `cbor:"HasAllDocuments"`
 	Cameras         []*cluster.Camera `cbor:"Cameras"`
@@ -247,7 +253,8 @@ type WatchRequest struct {
 	ViewGeneration int64 `cbor:"ViewGeneration,omitempty"` // its Settings.Generation
 }
 
-// ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one.
+// ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one or, from
+// cluster.FormatVersion3 on, Documents.
 type ViewUpdate struct {
 	More bool `cbor:"More,omitempty"`
 	// Snapshot marks an update that lists the whole view. Objects that it omits are deleted.

@@ -137,7 +137,8 @@ func (c *Client) MergeRecord(ctx context.Context, record Record) error {
 	isMerged := false
 	for first := true; first || len(record.Cameras)+len(record.AccessCopies) > 0; first = false {
 		part := record
-		cameraCount, copyCount := min(len(record.Cameras), camerasPerCall), min(len(record.AccessCopies), camerasPerCall)
+		cameraCount, copyCount := CountFirstPage(record.Cameras[:min(len(record.Cameras), camerasPerCall)], EstimateCameraBytes),
+			CountFirstPage(record.AccessCopies[:min(len(record.AccessCopies), camerasPerCall)], EstimateDocumentBytes)
 		part.Cameras, record.Cameras = record.Cameras[:cameraCount], record.Cameras[cameraCount:]
 		part.AccessCopies, record.AccessCopies = record.AccessCopies[:copyCount], record.AccessCopies[copyCount:]
 		part.HasMore = len(record.Cameras)+len(record.AccessCopies) > 0

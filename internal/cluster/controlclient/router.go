@@ -110,7 +110,7 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 			markIDUsed()
 			c.view.addOtherNodes(response.Nodes)
 			// The watch itself uploads a view, so it cannot deliver that result until the call returns.
-			if request.Recover != nil && !request.Recover.FromBackup {
+			if request.StageDocuments != nil || request.Recover != nil && !request.Recover.FromBackup {
 				return response, nil
 			}
 			// A takeover works from the response, and a busy leader's views can be seconds behind.

@@ -19,7 +19,9 @@ const (
 	MaxHoldReasonBytes = 10_000_000
 	MaxDocumentCount   = 50_000
 	MaxDocumentBytes   = 64 << 10
-	MaxKeyBytes        = 256 // a camera ID, node name, document kind or document key
+	// MaxTotalDocumentBytes includes the access copies. It lets one transaction restore all documents.
+	MaxTotalDocumentBytes = 192 << 20
+	MaxKeyBytes           = 256 // a camera ID, node name, document kind or document key
 )
 
 // CameraPut admits or updates one camera.

@@ -54,6 +54,7 @@ func (c *Client) SyncView(ctx context.Context) error {
 // receiveUpdates runs one watch and keeps knownRevision at the revision from which the next resumes.
 func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
 	var cameras []*cluster.Camera
+	var documents []Document
 	generation := c.getGeneration()
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: generation,
@@ -69,9 +70,9 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 				*knownRevision = 0
 				return errViewRecovered
 			}
-			cameras = append(cameras, update.Cameras...)
+			cameras, documents = append(cameras, update.Cameras...), append(documents, update.Documents...)
 			if !update.More {
-				update.Cameras, cameras = cameras, nil
+				update.Cameras, update.Documents, cameras, documents = cameras, documents, nil, nil
 				if err := c.completeCameras(&update); err != nil {
 					*knownRevision = 0
 					return err
@@ -140,10 +141,12 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 
 // uploadObjects sends first, and then cameras in bounded requests.
 func (c *Client) uploadObjects(ctx context.Context, first RecoverRequest, cameras []*cluster.Camera) error {
-	if _, err := c.call(ctx, Request{Recover: &first}); err != nil {
+	if err := c.stageDocuments(ctx, &first); err != nil {
+		return err
+	} else if _, err := c.call(ctx, Request{Recover: &first}); err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(cameras, camerasPerCall) {
+	for chunk := range splitIntoPages(cameras, camerasPerCall, EstimateCameraBytes) {
 		request := RecoverRequest{
 			FromBackup: first.FromBackup, LostAfter: first.LostAfter, Revision: first.Revision, Generation: first.Generation,
 			LeaderRevision: first.LeaderRevision, Cameras: chunk,

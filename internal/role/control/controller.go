@@ -29,6 +29,7 @@ type controller struct {
 	owners          *ownerAssigner
 	reporter        *statusReporter
 
+	stage    documentStage
 	metrics  *metrics
 	lastScan time.Time
 }
@@ -63,7 +64,7 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 func buildController(store *stateStore, config Config, monitor *monitor, metrics *metrics,
 	listMembers func() map[string]bool) *controller {
 	clock, logger, schedule, plannerState := monitor.clock, monitor.logger, newAuditSchedule(), newPlannerState(&store.state)
-	c := &controller{store: store, metrics: metrics}
+	c := &controller{store: store, stage: documentStage{}, metrics: metrics}
 	c.version = &versionService{store: store, monitor: monitor, logger: logger, listMembers: listMembers}
 	c.sharedDocuments = &documentService{store: store}
 	c.access = &accessCopier{store: store, monitor: monitor}
@@ -126,6 +127,7 @@ func (c *controller) runMaintenance() {
 	c.members.completeDecommissions()
 	c.maintainRetention()
 	c.store.deleteExpiredReceipts()
+	c.stage.deleteExpiredUploads()
 	if c.store.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.store.hasPendingWork, c.lastScan = false, time.Now()
 		c.members.deleteRemovedNodes()

@@ -8,6 +8,9 @@ import (
 	"github.com/faircam/faircam/internal/cluster/pki"
 )
 
+// maxExemptDocumentBytes lets a revocation pass controlclient.MaxTotalDocumentBytes. So does a recovered document.
+const maxExemptDocumentBytes = 256
+
 // documentService reads and writes the documents that gateways share.
 type documentService struct {
 	store *stateStore
@@ -53,15 +56,18 @@ func (d *documentService) putDocument(request *controlclient.Document,
 	case !exists && len(d.store.documents) >= controlclient.MaxDocumentCount:
 		return nil, controlclient.ErrInvalid.WithMessage(
 			"the cluster has the limit of %d users, tokens and outputs: delete some first", controlclient.MaxDocumentCount)
+	case len(request.Value) > max(len(stored.Value), maxExemptDocumentBytes) && request.OriginRevision == 0 &&
+		d.store.documentBytes+len(request.Value) > controlclient.MaxTotalDocumentBytes:
+		return nil, controlclient.ErrInvalid.WithMessage("%s %q has %d bytes, and the cluster's users, tokens, layouts and outputs "+
+			"would exceed the limit of %d bytes: delete some first", request.Kind, request.Key, len(request.Value),
+			controlclient.MaxTotalDocumentBytes)
 	}
 	if err := cmp.Or(validateKey("document kind", request.Kind), validateKey("document key", request.Key),
 		checkRevision(request, stored.Revision), d.checkGuards(guards), d.store.checkCellPrefix(request)); err != nil {
 		return nil, err
 	}
-	stored = *request
-	stored.Revision = d.store.markChanged(documentPrefix + id)
-	d.store.documents[id] = stored
-	return &stored, nil
+	d.store.storeDocument(*request)
+	return new(d.store.documents[id]), nil
 }
 
 func (d *documentService) deleteDocument(request *controlclient.Document,

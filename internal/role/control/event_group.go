@@ -50,10 +50,9 @@ func (e *eventGroupService) updateEventGroup() {
 		return
 	}
 	value, _ := cbor.Marshal(next) // It has only strings and integers.
-	e.store.documents[eventGroupID] = controlclient.Document{
+	e.store.storeDocument(controlclient.Document{
 		Kind: controlclient.EventGroupKind, Key: controlclient.EventGroupKey, Value: value,
-		Revision: e.store.markChanged(documentPrefix + eventGroupID),
-	}
+	})
 	e.logger.Info("event group changed", "members", listMemberNames(&next.Current), "is_copying", next.Previous != nil)
 }
 

@@ -16,8 +16,6 @@ import (
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
-const camerasPerMessage = 250
-
 // replica is the committed state as the local etcd member has applied it, and the watches it serves.
 type replica struct {
 	member      *consensus.Member
@@ -260,11 +258,20 @@ func (r *replica) requestRevision(name string, revision int64) (hasWatch bool) {
 	return len(r.watchers[name]) > 0
 }
 
+// sendUpdate sends ahead the cameras and documents that do not fit into one message.
 func sendUpdate(update *controlclient.ViewUpdate, send func(controlclient.ViewUpdate) error) error {
-	for ; len(update.Cameras) > camerasPerMessage; update.Cameras = update.Cameras[camerasPerMessage:] {
-		if err := send(controlclient.ViewUpdate{More: true, Cameras: update.Cameras[:camerasPerMessage]}); err != nil {
+	for {
+		page := controlclient.ViewUpdate{More: true}
+		if count := controlclient.CountFirstPage(update.Cameras, controlclient.EstimateCameraBytes); count < len(update.Cameras) {
+			page.Cameras, update.Cameras = update.Cameras[:count], update.Cameras[count:]
+		} else if count := controlclient.CountFirstPage(update.Documents, controlclient.EstimateDocumentBytes); count < len(update.Documents) &&
+			update.Settings.HasClusterVersion(cluster.FormatVersion3) {
+			page.Documents, update.Documents = update.Documents[:count], update.Documents[count:]
+		} else {
+			return send(*update)
+		}
+		if err := send(page); err != nil {
 			return err
 		}
 	}
-	return send(*update)
 }

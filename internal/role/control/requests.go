@@ -24,7 +24,11 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 			response.IsMerged = c.merger.mergeRecord(request.Caller, request.MergeRecord)
 		}
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):
-		response.Err = c.merger.recoverObjects(request.Recover, isAdministrator)
+		if response.Err = c.stage.completeRequest(request.Recover); response.Err == nil {
+			response.Err = c.merger.recoverObjects(request.Recover, isAdministrator)
+		}
+	case request.StageDocuments != nil && isAdministrator:
+		c.stage.addPage(request.StageDocuments)
 	default:
 		response.Err = controlclient.ErrInvalid.WithMessage(
 			"the operation is unknown to the control leader, or not permitted for a %s node", role)
@@ -57,11 +61,7 @@ func (c *controller) executeRead(request *controlclient.Request, response *contr
 	case request.GetStatus:
 		response.Status = c.reporter.buildStatus()
 	case request.FetchCameras != nil:
-		for _, id := range request.FetchCameras.IDs {
-			if camera := c.store.cameras[id]; camera != nil {
-				response.Cameras = append(response.Cameras, camera)
-			}
-		}
+		response.Cameras, response.OmittedIDCount = c.store.listCameraPage(request.FetchCameras.IDs)
 	default:
 		return false
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,5 +77,40 @@ func TestListedRevisionAdvancesOnlyWithWhatGatewaysList(t *testing.T) {
 			camera.Holds = []cluster.Hold{{ID: "a", Stored: clock.Interval{End: 1}}}
 		})
 		requireAdvance(true, func(camera *cluster.Camera) { camera.Losses = []cluster.Loss{{DetectedAt: 1}} })
+	})
+}
+
+func TestTotalSizeOfTheDocumentsIsLimited(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		value := make([]byte, controlclient.MaxDocumentBytes)
+		putDocument := func(key any, value []byte) *controlclient.Error {
+			_, err := h.sharedDocuments.putDocument(&controlclient.Document{
+				Kind: "layouts", Key: fmt.Sprint(key), Value: value, Revision: controlclient.AnyRevision,
+			})
+			return err
+		}
+		for index := range controlclient.MaxTotalDocumentBytes / len(value) {
+			require.Nil(t, putDocument(index, value))
+		}
+		h.electLeader(h.store.clone())
+		require.ErrorContains(t, putDocument("next", value), "would exceed the limit")
+		require.Nil(t, putDocument("revocation", []byte("1")))
+		require.Nil(t, putDocument(0, value[:1]))
+		require.Nil(t, putDocument("next", value[:len(value)/2]))
+	})
+}
+
+func TestUploadWithAMissingPageMergesNothing(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		documents := []controlclient.Document{{Kind: "layouts", Key: "a", Revision: 1}}
+		require.Nil(t, h.administer(controlclient.Request{StageDocuments: &controlclient.DocumentPage{UploadID: 7, Index: 1, Documents: documents}}).Err)
+		request := controlclient.Request{Recover: &controlclient.RecoverRequest{FromBackup: true, UploadID: 7, PageCount: 2}}
+		require.ErrorIs(t, h.administer(request).Err, controlclient.ErrConflict)
+		require.Empty(t, h.store.documents)
+		require.Nil(t, h.administer(controlclient.Request{StageDocuments: &controlclient.DocumentPage{UploadID: 7}}).Err)
+		require.Nil(t, h.administer(request).Err)
+		require.Len(t, h.store.documents, 1)
+		h.advanceTime(2 * stagedUploadLifetime)
+		require.Empty(t, h.stage)
 	})
 }

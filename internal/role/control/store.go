@@ -33,6 +33,7 @@ type stateStore struct {
 	holdIndex      holdIndex
 	layout         *layout // nil after a node changed
 	latestJoinTime clock.Time
+	documentBytes  int // of the values
 }
 
 func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
@@ -42,6 +43,9 @@ func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
 	}
 	for _, node := range s.nodes {
 		s.latestJoinTime = max(s.latestJoinTime, node.JoinedAt)
+	}
+	for _, document := range s.documents {
+		s.documentBytes += len(document.Value)
 	}
 	for _, camera := range s.cameras {
 		s.load.ReplaceCamera(nil, camera)
@@ -153,12 +157,14 @@ func (s *stateStore) copyEpoch(cameraID string, number uint32) (cluster.Camera, 
 func (s *stateStore) storeDocument(document controlclient.Document) {
 	id := getDocumentID(&document)
 	document.Revision = s.markChanged(documentPrefix + id)
+	s.documentBytes += len(document.Value) - len(s.documents[id].Value)
 	s.documents[id] = document
 }
 
 func (s *stateStore) removeDocument(id string) {
 	if _, exists := s.documents[id]; exists {
 		s.markChanged(documentPrefix + id)
+		s.documentBytes -= len(s.documents[id].Value)
 		delete(s.documents, id)
 	}
 }
@@ -176,4 +182,17 @@ func (s *stateStore) deleteNode(name string) {
 	s.markChanged(nodePrefix + name)
 	delete(s.nodes, name)
 	s.layout = nil
+}
+
+// listCameraPage returns the existing cameras of as many ids as fit into one message.
+func (s *stateStore) listCameraPage(ids []string) (cameras []*cluster.Camera, omittedCount int) {
+	size, mayOmit := 0, s.header.Settings.HasClusterVersion(cluster.FormatVersion3)
+	for index, id := range ids {
+		if size > controlclient.MaxPageBytes && mayOmit {
+			return cameras, len(ids) - index
+		} else if camera := s.cameras[id]; camera != nil {
+			cameras, size = append(cameras, camera), size+controlclient.EstimateCameraBytes(camera)
+		}
+	}
+	return cameras, 0
 }
