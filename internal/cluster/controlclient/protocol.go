@@ -251,6 +251,9 @@ type WatchRequest struct {
 	Revision       int64 `cbor:"Revision"`
 	LeaderRevision int64 `cbor:"LeaderRevision,omitempty"`
 	ViewGeneration int64 `cbor:"ViewGeneration,omitempty"` // its Settings.Generation
+	// ReferencedNodes has the nodes that the cameras of a record node's view refer to. It saves control from reading the epochs
+	// of those that are unchanged.
+	ReferencedNodes []string `cbor:"ReferencedNodes,omitempty"`
 }
 
 // ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one or, from

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,6 +60,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: generation,
 		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
+		ReferencedNodes: c.listReferencedNodes(),
 	},
 		func(update ViewUpdate) error {
 			if c.getGeneration().Number != generation.Number { // A follower of the former one may still serve.
@@ -82,6 +84,20 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 			}
 			return nil
 		})
+}
+
+// listReferencedNodes returns WatchRequest.ReferencedNodes.
+func (c *Client) listReferencedNodes() []string {
+	if c.role != cluster.RoleRecord {
+		return nil
+	}
+	names := map[string]struct{}{}
+	for _, camera := range c.view.buildSnapshot().Cameras {
+		for name := range camera.ListReferencedNodes() {
+			names[name] = struct{}{}
+		}
+	}
+	return slices.Collect(maps.Keys(names))
 }
 
 // completeCameras adds the retained epochs and holds of the view to the cameras of update.

@@ -25,7 +25,10 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-const machinesPerRack = 20
+const (
+	machinesPerRack = 20
+	connectedLine   = "connected"
+)
 
 var machineRoles = []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect}
 
@@ -72,7 +75,7 @@ func (a *clusterAccess) newEnvironment(role cluster.Role, machine int, server *r
 }
 
 // runEmulator reads a shard, prints a line once it has the certificates, and connects at the next input. From then on it
-// prints the lateness of its timers, in nanoseconds. It ends with its input.
+// prints the lateness of its timers, in nanoseconds, and connectedLine for each node that has its view. It ends with its input.
 func runEmulator(ctx context.Context) error {
 	var machines shard
 	decoder := json.NewDecoder(os.Stdin)
@@ -135,7 +138,9 @@ func (n *emulatedNode) run(ctx context.Context) {
 	n.startedAt = n.env.Clock.Now()
 	capacity := cluster.Capacity{Cores: 8, NetworkBytesPerSecond: 1.25e9, SetupSlotCount: 2, DiskBytes: 1e14, FramesPerSecond: 300}
 	client, err := controlclient.Connect(ctx, n.env, controlclient.Options{Capacity: capacity, Report: n.buildReport})
-	if err != nil || n.env.Role != cluster.RoleCapture {
+	if err != nil {
+		return
+	} else if fmt.Println(connectedLine); n.env.Role != cluster.RoleCapture {
 		return
 	}
 	n.client = client

@@ -8,12 +8,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/metrics"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/loopback"
+	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
@@ -32,10 +33,10 @@ type rig struct {
 	options
 	controlNodes []*controlNode
 	// emulators starts with those of two single machines and of the second rack.
-	emulators   []*emulator
-	gatewayEnv  controlenv.Environment
-	gateway     *controlclient.Client
-	maxLateness atomic.Int64
+	emulators  []*emulator
+	gatewayEnv controlenv.Environment
+	gateway    *controlclient.Client
+	emulatorProgress
 	// failureCount is the number of nodes that were killed, or that the leader has taken for down in earlier phases.
 	failureCount int
 }
@@ -57,13 +58,13 @@ func runPhases(ctx context.Context, parsed options) error {
 	if err := r.start(ctx, directory, &reservations); err != nil {
 		return err
 	}
-	fmt.Printf("%d machines, %d cameras, %d old epochs each\n%-20s %8s %14s %13s %16s %11s %14s\n", r.Machines, r.Cameras,
-		r.OldEpochs, "phase", "seconds", "false failures", "leader cores", "follower cores", "leader MiB", "emulator late")
+	fmt.Printf("%d machines, %d cameras, %d old epochs each\n%-20s %8s %14s %13s %16s %11s %14s %14s %12s\n", r.Machines, r.Cameras,
+		r.OldEpochs, "phase", "seconds", "false failures", "leader cores", "follower cores", "leader MiB", "gateway cores", "gateway MiB", "emulator late")
 	for _, phase := range []struct {
 		name string
 		run  func(context.Context) error
 	}{
-		{"register", r.registerMachines}, {"admit", r.admitCameras}, {"history", r.addHistory},
+		{"history", r.addHistory}, {"register", r.registerMachines}, {"admit", r.admitCameras},
 		{"idle", func(context.Context) error { return nil }},
 		{"machine fails", func(ctx context.Context) error { return r.failMachines(ctx, r.emulators[0]) }},
 		{"rack fails", func(ctx context.Context) error { return r.failMachines(ctx, r.emulators[2]) }},
@@ -94,7 +95,7 @@ func (r *rig) start(ctx context.Context, directory string, reservations *loopbac
 		shards = append(shards, shard{access, first, min(machinesPerEmulator, r.Machines-first)})
 	}
 	for _, machines := range shards {
-		started, err := startEmulator(r.EmulatorCPUs, machines, &r.maxLateness)
+		started, err := startEmulator(r.EmulatorCPUs, machines, &r.emulatorProgress)
 		if err != nil {
 			return err
 		}
@@ -134,7 +135,7 @@ func (r *rig) measurePhase(ctx context.Context, name string, run func(context.Co
 		}
 	}
 	r.maxLateness.Store(0)
-	start := time.Now()
+	start, previousOwnCPU := time.Now(), measure.GetOwnCPUTime()
 	if err := run(ctx); err != nil {
 		return err
 	}
@@ -155,10 +156,18 @@ func (r *rig) measurePhase(ctx context.Context, name string, run func(context.Co
 		}
 		downCount += node.countLogLines("node is down")
 	}
-	fmt.Printf("%-20s %8.2f %14d %13.2f %16.2f %11.0f %12.2f s\n", name, duration.Seconds(), max(downCount-r.failureCount, 0),
-		leaderCores, followerCores, leaderBytes/(1<<20), time.Duration(r.maxLateness.Load()).Seconds())
+	fmt.Printf("%-20s %8.2f %14d %13.2f %16.2f %11.0f %14.2f %14d %11.2f s\n", name, duration.Seconds(), max(downCount-r.failureCount, 0),
+		leaderCores, followerCores, leaderBytes/(1<<20), (measure.GetOwnCPUTime()-previousOwnCPU).Seconds()/time.Since(start).Seconds(),
+		getLiveHeapBytes()>>20, time.Duration(r.maxLateness.Load()).Seconds())
 	r.failureCount = max(r.failureCount, downCount)
 	return ctx.Err()
+}
+
+// getLiveHeapBytes is mostly the gateway's view.
+func getLiveHeapBytes() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }
 
 // saveProfile saves nothing for a node that is killed meanwhile.
@@ -194,6 +203,7 @@ func (r *rig) startControlNodes(ctx context.Context) error {
 	})
 }
 
+// registerMachines returns once every node is up and has its view.
 func (r *rig) registerMachines(ctx context.Context) error {
 	for _, started := range r.emulators {
 		if err := started.connect(); err != nil {
@@ -202,7 +212,7 @@ func (r *rig) registerMachines(ctx context.Context) error {
 	}
 	return waitUntil(ctx, 200*time.Millisecond, func() bool {
 		nodes := slices.DeleteFunc(r.gateway.ListNodes(""), func(node cluster.Node) bool { return node.DownSince != 0 })
-		return len(nodes) == controlNodeCount+1+len(machineRoles)*r.Machines
+		return len(nodes) == controlNodeCount+1+len(machineRoles)*r.Machines && r.connectedCount.Load() == int64(len(machineRoles)*r.Machines)
 	})
 }
 
@@ -210,7 +220,7 @@ func (r *rig) registerMachines(ctx context.Context) error {
 func (r *rig) admitCameras(ctx context.Context) error {
 	puts, ids := make([]controlclient.CameraPut, r.Cameras), make([]string, r.Cameras)
 	for index := range puts {
-		id := fmt.Sprintf("camera-%05d", index)
+		id := getCameraID(index)
 		spec := cluster.CameraSpec{
 			MainURL: "rtsp://camera.invalid/" + id + "/main", SubURL: "rtsp://camera.invalid/" + id + "/sub", Name: id,
 			Site: fmt.Sprint("site-", index/40), BitrateMbps: 2 + 3*rand.Float64(), Priority: cluster.PriorityNormal,
@@ -289,35 +299,36 @@ func (r *rig) restartControlNodes(ctx context.Context) error {
 	return errors.Join(r.startControlNodes(ctx), r.waitForLeader(ctx))
 }
 
-// addHistory gives each camera OldEpochs sealed epochs, each with the owner and the nodeset of another camera's. It uses the
-// merge of a backup, and waits until the owners have opened new ones.
+func getCameraID(index int) string { return fmt.Sprintf("camera-%05d", index) }
+
+// addHistory stores each camera as a removed one with OldEpochs sealed epochs on random machines, as a backup would.
 func (r *rig) addHistory(ctx context.Context) error {
-	cameras, now := r.gateway.ListCameras(), r.gatewayEnv.Clock.Now()
-	length := 14 * 24 * time.Hour / time.Duration(r.OldEpochs)
-	for chunk := range slices.Chunk(cameras, 100) {
-		request := controlclient.RecoverRequest{FromBackup: true}
-		for _, camera := range chunk {
-			camera.Epochs, camera.Revision = nil, 0
-			for index := range r.OldEpochs {
-				epoch, start := cameras[rand.IntN(len(cameras))].Epochs[0], now.Add(time.Duration(index-r.OldEpochs)*length)
-				camera.LastEpoch++
-				epoch.Number, epoch.OpenedAt = camera.LastEpoch, start
-				epoch.Seal = &cluster.Seal{LastSequence: 1, Start: start, End: start.Add(length), SealedAt: start.Add(length)}
-				camera.Epochs = append(camera.Epochs, epoch)
+	now, length := r.gatewayEnv.Clock.Now(), 14*24*time.Hour/time.Duration(r.OldEpochs+1)
+	request := controlclient.RecoverRequest{FromBackup: true}
+	for index := range r.Cameras {
+		camera := &cluster.Camera{ID: getCameraID(index), Revision: 1, RemovedAt: now, Spec: cluster.CameraSpec{BitrateMbps: 4}}
+		for range r.OldEpochs {
+			start, machine := now.Add(time.Duration(len(camera.Epochs)-r.OldEpochs)*length), rand.IntN(r.Machines)
+			camera.LastEpoch++
+			epoch := cluster.Epoch{
+				Number: camera.LastEpoch, Owner: getNodeName(cluster.RoleCapture, machine), OpenedAt: start,
+				Seal: &cluster.Seal{LastSequence: 1, Start: start, End: start.Add(length), SealedAt: start.Add(length)},
 			}
-			request.Cameras = append(request.Cameras, &camera)
+			for _, offset := range rand.Perm(24)[:4] {
+				epoch.Nodeset = append(epoch.Nodeset, getNodeName(cluster.RoleRecord, (machine+offset)%r.Machines))
+			}
+			camera.Epochs = append(camera.Epochs, epoch)
+		}
+		if request.Cameras = append(request.Cameras, camera); len(request.Cameras) < 250 && index < r.Cameras-1 {
+			continue
 		}
 		response, err := controlclient.ExecuteMethod.Call(ctx, r.gatewayEnv.Client, r.gatewayEnv.ControlAddresses[0],
 			controlclient.Request{Recover: &request})
-		if err != nil {
+		if request.Cameras = nil; err != nil {
 			return err
 		} else if response.Err != nil {
 			return response.Err
 		}
 	}
-	var ids []string
-	for _, camera := range cameras {
-		ids = append(ids, camera.ID)
-	}
-	return errors.Join(r.waitForLeader(ctx), r.waitForWriters(ctx, ids, nil))
+	return r.waitForLeader(ctx)
 }

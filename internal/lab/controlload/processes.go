@@ -130,8 +130,11 @@ type emulator struct {
 	input io.Writer
 }
 
-// startEmulator returns once the process is ready to connect. It then raises maxLateness to the lateness of its timers.
-func startEmulator(cpuList string, machines shard, maxLateness *atomic.Int64) (*emulator, error) {
+// emulatorProgress sums the reports of all emulators.
+type emulatorProgress struct{ maxLateness, connectedCount atomic.Int64 }
+
+// startEmulator returns once the process is ready to connect.
+func startEmulator(cpuList string, machines shard, progress *emulatorProgress) (*emulator, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -154,8 +157,10 @@ func startEmulator(cpuList string, machines shard, maxLateness *atomic.Int64) (*
 	}
 	go func() {
 		for lines.Scan() {
-			if lateness, _ := strconv.ParseInt(lines.Text(), 10, 64); lateness > maxLateness.Load() {
-				maxLateness.Store(lateness)
+			if lateness, _ := strconv.ParseInt(lines.Text(), 10, 64); lines.Text() == connectedLine {
+				progress.connectedCount.Add(1)
+			} else if lateness > progress.maxLateness.Load() {
+				progress.maxLateness.Store(lateness)
 			}
 		}
 	}()

@@ -116,8 +116,19 @@ func buildController(store *stateStore, config Config, monitor *monitor, metrics
 	return c
 }
 
-// runMaintenance does the periodic work. An idle cluster costs one pass over its cameras per scanInterval.
-func (c *controller) runMaintenance() {
+// listMaintenanceSteps returns the work of one maintenanceInterval, in order. The leader serves requests and the planner
+// between the steps.
+func (c *controller) listMaintenanceSteps() []func() {
+	steps := []func(){c.maintainMembers, c.maintainDiskSpace, c.maintainExpiry}
+	if c.store.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
+		c.store.hasPendingWork, c.lastScan = false, time.Now()
+		steps = append(steps, c.members.deleteRemovedNodes, c.epochs.reassignOrphanedEpochs, c.scanNodesets,
+			func() { c.metrics.publishStatus(c.reporter.buildStatus()) })
+	}
+	return append(steps, c.store.deleteExpiredReceipts, c.stage.deleteExpiredUploads)
+}
+
+func (c *controller) maintainMembers() {
 	c.version.raiseClusterVersion()
 	c.eventGroup.updateEventGroup()
 	if !c.recovery.mayLackEpochs() { // The record nodes have also returned the access copies that the state may have lacked.
@@ -125,26 +136,23 @@ func (c *controller) runMaintenance() {
 	}
 	c.store.migrateAddedFields()
 	c.members.completeDecommissions()
-	c.maintainRetention()
-	c.store.deleteExpiredReceipts()
-	c.stage.deleteExpiredUploads()
-	if c.store.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
-		c.store.hasPendingWork, c.lastScan = false, time.Now()
-		c.members.deleteRemovedNodes()
-		c.epochs.reassignOrphanedEpochs()
-		if !c.recovery.mayLackEpochs() { // Otherwise no epoch opens.
-			c.nodesets.markOutdatedNodesets()
-		}
-		c.metrics.publishStatus(c.reporter.buildStatus())
-	}
 }
 
-// maintainRetention runs once per maintenanceInterval.
-func (c *controller) maintainRetention() {
+func (c *controller) maintainDiskSpace() {
 	c.retention.enforceClockFloor()
 	c.holds.noteStoredRevisions(c.space.listRecordReports())
 	c.space.updateDiskSpace()
+}
+
+func (c *controller) maintainExpiry() {
 	if auditedUntil, isAudited := c.auditor.runAudits(); isAudited {
 		c.retention.advanceExpiry(auditedUntil)
+	}
+}
+
+// scanNodesets is the only step that visits every camera in an idle cluster.
+func (c *controller) scanNodesets() {
+	if !c.recovery.mayLackEpochs() { // Otherwise no epoch opens.
+		c.nodesets.markOutdatedNodesets()
 	}
 }

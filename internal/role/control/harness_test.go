@@ -139,3 +139,9 @@ func (h *harness) addTrialSessions(heartbeat controlclient.Heartbeat) *controlcl
 	}
 	return &heartbeat
 }
+
+func (c *controller) runMaintenance() {
+	for _, step := range c.listMaintenanceSteps() {
+		step()
+	}
+}

@@ -123,16 +123,30 @@ func (l *leader) runWriter(ctx context.Context) error {
 			l.controller.owners.runPlanner()
 			err = l.executeBatch(ctx, nil)
 		case <-ticker.C:
-			l.controller.runMaintenance()
-			if err = l.commitChanges(ctx); err == nil {
-				l.replica.shareCameras(l.controller.store.cameras, l.unsharedCameraIDs)
-				err = l.removeLeavingMembers(ctx)
-			}
+			err = l.runMaintenance(ctx)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
 	return err
+}
+
+// runMaintenance lets nothing wait for more than maxBatchDuration and one step.
+func (l *leader) runMaintenance(ctx context.Context) error {
+	start := time.Now()
+	for _, step := range l.controller.listMaintenanceSteps() {
+		if step(); time.Since(start) >= maxBatchDuration {
+			if err := l.executeBatch(ctx, nil); err != nil {
+				return err
+			}
+			start = time.Now()
+		}
+	}
+	if err := l.commitChanges(ctx); err != nil {
+		return err
+	}
+	l.replica.shareCameras(l.controller.store.cameras, l.unsharedCameraIDs)
+	return l.removeLeavingMembers(ctx)
 }
 
 // waitForClock first tells the monitor which machines to wait for. A replica that has just started may still be empty.

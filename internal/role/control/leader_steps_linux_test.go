@@ -100,7 +100,9 @@ func (b *stepBenchmark) runPhase(phase string, duration time.Duration) {
 		}
 		b.measureStep(phase+": planner", b.owners.runPlanner)
 		if tick%(maintenanceInterval/tickInterval) == 0 {
-			b.measureStep(phase+": maintenance", b.runMaintenance)
+			for _, step := range b.listMaintenanceSteps() {
+				b.measureStep(phase+": maintenance", step)
+			}
 			b.openEpochs()
 		}
 	}
@@ -237,18 +239,31 @@ func (b *stepBenchmark) measureViews() {
 	}
 	// As after a rolling upgrade, every node has been drained once, and is up.
 	changeNodes(func(node *cluster.Node) { node.DownSince, node.StateRevision = 0, 1 }, slices.Collect(maps.Keys(b.store.nodes))...)
-	measure("snapshots", func() {
+	requests := map[string]controlclient.WatchRequest{}
+	startWatches := func() {
 		for name, node := range b.store.nodes {
+			w := newWatcher(name, node.Role, requests[name])
 			go func() {
-				_ = b.replica.serveWatch(ctx, newWatcher(name, node.Role, controlclient.WatchRequest{}),
-					func(update controlclient.ViewUpdate) error {
-						updateCount.Add(1)
-						nodeCount.Add(int64(len(update.Nodes)))
-						return nil
-					})
+				_ = b.replica.serveWatch(ctx, w, func(update controlclient.ViewUpdate) error {
+					updateCount.Add(1)
+					nodeCount.Add(int64(len(update.Nodes)))
+					return nil
+				})
 			}()
 		}
-	})
+	}
+	measure("first snapshots", startWatches)
+	for name, watchers := range b.replica.watchers {
+		requests[name] = controlclient.WatchRequest{
+			Revision: watchers[0].sentRevision, LeaderRevision: watchers[0].sentSettings.LeaderRevision,
+			ReferencedNodes: slices.Collect(maps.Keys(watchers[0].referencedNodes)),
+		}
+	}
+	cancel()
+	synctest.Wait()
+	ctx, cancel = context.WithCancel(b.t.Context())
+	defer cancel()
+	measure("resumed snapshots", startWatches)
 	for _, name := range []string{"detect-1", "record-1", "capture-1"} {
 		measure(name+" fails", func() { changeNodes(func(node *cluster.Node) { node.DownSince = 1 }, name) })
 	}

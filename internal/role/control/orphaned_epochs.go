@@ -18,10 +18,11 @@ func (e *epochService) reassignOrphanedEpochs() {
 		return
 	}
 	assignedCount := 0
-	for id, stored := range e.store.cameras {
+	for id := range e.store.ownerSealedCameras {
+		stored := e.store.cameras[id]
 		for index := range stored.Epochs {
 			orphan := &stored.Epochs[index]
-			if orphan.IsFinal() || !orphan.Import && stored.RemovedAt == 0 || canSeal(e.store.nodes[orphan.Owner]) {
+			if !isSealedOnlyByOwner(stored, orphan) || canSeal(e.store.nodes[orphan.Owner]) {
 				continue
 			}
 			if assignedCount == maxRenewals {
@@ -34,4 +35,8 @@ func (e *epochService) reassignOrphanedEpochs() {
 			assignedCount++
 		}
 	}
+}
+
+func isSealedOnlyByOwner(camera *cluster.Camera, epoch *cluster.Epoch) bool {
+	return (epoch.Import || camera.RemovedAt != 0) && !epoch.IsFinal()
 }

@@ -2,29 +2,10 @@ package control
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
-
-// listCameraNodes yields, with repeats, the nodes that the holder of a camera may need to contact.
-func listCameraNodes(camera *cluster.Camera) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for _, name := range listCaptureNodes(camera) {
-			if !yield(name) {
-				return
-			}
-		}
-		for index := range camera.Epochs {
-			for _, member := range camera.Epochs[index].Nodeset {
-				if !yield(member) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // cameraIndex maps the name of a capture or record node to the IDs of the cameras in its view.
 type cameraIndex map[string]map[string]struct{}
@@ -44,7 +25,7 @@ func (i cameraIndex) replaceCamera(previous, next *cluster.Camera) {
 }
 
 func isInView(camera *cluster.Camera, nodeName string) bool {
-	for name := range listCameraNodes(camera) {
+	for name := range camera.ListReferencedNodes() {
 		if name == nodeName {
 			return true
 		}
@@ -52,23 +33,12 @@ func isInView(camera *cluster.Camera, nodeName string) bool {
 	return false
 }
 
-// listCaptureNodes returns, with repeats, the capture nodes whose views include a camera.
-func listCaptureNodes(camera *cluster.Camera) []string {
-	names := []string{camera.Owner, camera.Standby, camera.Candidate}
-	for index := range camera.Epochs {
-		if epoch := &camera.Epochs[index]; !epoch.IsFinal() && epoch.Owner != camera.Owner {
-			names = append(names, epoch.Owner)
-		}
-	}
-	return names
-}
-
 // projectCamera returns what the view of a node holds of a camera, or nil. A record node gets only its
 // own epochs: over a retention period it is in some nodeset of almost every camera, so whole cameras
 // would make its view as large as a gateway's.
 func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *cluster.Camera {
 	if camera == nil || role == cluster.RoleGateway || role == cluster.RoleCapture &&
-		slices.Contains(listCaptureNodes(camera), name) {
+		slices.Contains(camera.ListCaptureNodes(), name) {
 		return camera
 	}
 	if role != cluster.RoleRecord {
@@ -109,7 +79,7 @@ func redactCamera(camera *cluster.Camera, role cluster.Role) *cluster.Camera {
 // camera. previous or next may be nil.
 func listAffectedNodes(previous, next *cluster.Camera) []string {
 	previous, next = cmp.Or(previous, &cluster.Camera{}), cmp.Or(next, &cluster.Camera{})
-	names := append(listCaptureNodes(previous), listCaptureNodes(next)...)
+	names := append(previous.ListCaptureNodes(), next.ListCaptureNodes()...)
 	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds) ||
 		!slices.Equal(previous.ReleasedHolds, next.ReleasedHolds) || !slices.Equal(previous.Losses, next.Losses) ||
 		previous.Spec.BitrateMbps != next.Spec.BitrateMbps || !slices.Equal(previous.MainURLChanges, next.MainURLChanges) ||

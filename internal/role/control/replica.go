@@ -23,8 +23,8 @@ type replica struct {
 	stopped     <-chan struct{}
 	// minGeneration is header.getMinGeneration. Heartbeats read it, and must not wait for mutex.
 	minGeneration atomic.Int64
-	// recordSnapshotMutex serializes the snapshots of record nodes, each of which may read most epochs. All
-	// of them reconnect when a control node fails, and must not delay a capture failover.
+	// recordSnapshotMutex serializes the whole snapshots of record nodes, each of which may read most epochs, so that they
+	// do not delay a capture failover.
 	recordSnapshotMutex sync.Mutex
 	// updateSlots keeps half of the cores for raft and the heartbeats. The change of one node wakes every watcher.
 	updateSlots chan struct{}
@@ -230,7 +230,7 @@ func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlc
 }
 
 func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlclient.ViewUpdate {
-	if !w.hasSnapshot && w.role == cluster.RoleRecord {
+	if !w.hasSnapshot && w.role == cluster.RoleRecord && !w.knowsReferencedNodes {
 		r.recordSnapshotMutex.Lock()
 		defer r.recordSnapshotMutex.Unlock()
 	}

@@ -36,7 +36,7 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	referenced := map[string]bool{}
 	for index, camera := range response.Cameras {
 		response.Cameras[index] = redactCamera(camera, role)
-		for name := range listCameraNodes(camera) {
+		for name := range omitSealedHistory(camera, request, response.EpochNumber).ListReferencedNodes() {
 			if !referenced[name] && name != "" {
 				referenced[name] = true
 				if node, exists := c.store.nodes[name]; exists {
@@ -46,6 +46,22 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 		}
 	}
 	return response
+}
+
+// omitSealedHistory returns the part of camera whose nodes the reply to request includes. The view of a writer has those of
+// the final epochs, which can be every record node of the cluster.
+func omitSealedHistory(camera *cluster.Camera, request *controlclient.Request, epochNumber uint32) *cluster.Camera {
+	if request.CommitSeal == nil && (request.OpenEpoch == nil || request.OpenEpoch.Import) {
+		return camera
+	}
+	recent := *camera
+	recent.Epochs = nil
+	for index := range camera.Epochs {
+		if epoch := &camera.Epochs[index]; !epoch.IsFinal() || epoch.Number == epochNumber {
+			recent.Epochs = append(recent.Epochs, *epoch)
+		}
+	}
+	return &recent
 }
 
 func (c *controller) executeRead(request *controlclient.Request, response *controlclient.Response) (matched bool) {

@@ -234,7 +234,8 @@ func (s *simulation) runControl() {
 		s.restoreBackup()
 	}
 	for range 2 { // The first call starts an audit, and the second applies it.
-		s.leader.maintainRetention()
+		s.leader.maintainDiskSpace()
+		s.leader.maintainExpiry()
 		synctest.Wait()
 		s.commit()
 	}

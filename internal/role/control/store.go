@@ -29,17 +29,20 @@ type stateStore struct {
 	// hasPendingWork asks for a scan at the next maintenance, as after a node's change or a scan that stopped at its limit.
 	hasPendingWork bool
 
-	load           *placement.Load
-	holdIndex      holdIndex
-	layout         *layout // nil after a node changed
-	latestJoinTime clock.Time
-	documentBytes  int // of the values
+	load      *placement.Load
+	holdIndex holdIndex
+	layout    *layout // nil after a node changed
+	// ownerSealedCameras has the IDs of the cameras with an epoch for which isSealedOnlyByOwner is true.
+	ownerSealedCameras map[string]struct{}
+	latestJoinTime     clock.Time
+	documentBytes      int // of the values
 }
 
 func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
 	s := &stateStore{
 		state: loaded, clock: clusterClock, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
-		holdIndex: holdIndex{pendingHoldCameras: map[string]bool{}, lossCameras: map[string]bool{}},
+		ownerSealedCameras: map[string]struct{}{},
+		holdIndex:          holdIndex{pendingHoldCameras: map[string]bool{}, lossCameras: map[string]bool{}},
 	}
 	for _, node := range s.nodes {
 		s.latestJoinTime = max(s.latestJoinTime, node.JoinedAt)
@@ -50,6 +53,7 @@ func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
 	for _, camera := range s.cameras {
 		s.load.ReplaceCamera(nil, camera)
 		s.indexHolds(&cluster.Camera{}, camera)
+		s.indexEpochs(camera)
 	}
 	return s
 }
@@ -101,9 +105,20 @@ func (s *stateStore) storeCamera(camera cluster.Camera) *cluster.Camera {
 	s.onCameraStored(&camera)
 	s.updatePages(s.cameras[camera.ID], &camera)
 	s.replaceHolds(s.cameras[camera.ID], &camera)
+	s.indexEpochs(&camera)
 	s.cameras[camera.ID] = &camera
 	s.deleteAddedFields(camera.ID)
 	return &camera
+}
+
+func (s *stateStore) indexEpochs(camera *cluster.Camera) {
+	for index := range camera.Epochs {
+		if isSealedOnlyByOwner(camera, &camera.Epochs[index]) {
+			s.ownerSealedCameras[camera.ID] = struct{}{}
+			return
+		}
+	}
+	delete(s.ownerSealedCameras, camera.ID)
 }
 
 // hasListedChange reports whether gateways list camera differently from stored, which may be nil, apart from live state.
@@ -119,6 +134,7 @@ func (s *stateStore) deleteCamera(id string) {
 	s.load.ReplaceCamera(s.cameras[id], nil)
 	s.updatePages(s.cameras[id], nil)
 	delete(s.cameras, id)
+	delete(s.ownerSealedCameras, id)
 	s.deleteAddedFields(id)
 }
 

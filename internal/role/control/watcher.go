@@ -17,7 +17,9 @@ type watcher struct {
 	knownRevision   int64 // of the node's view when the watch began; zero if it is from another history
 	knownLeader     int64 // the view's Settings.LeaderRevision
 	knownGeneration int64 // the view's Settings.Generation
-	wake            chan struct{}
+	// knowsReferencedNodes means that the request has named those of the cameras in the view.
+	knowsReferencedNodes bool
+	wake                 chan struct{}
 	// requiredRevision is from controlclient.SyncWatchMethod.
 	requiredRevision atomic.Int64
 
@@ -44,6 +46,10 @@ func newWatcher(name string, role cluster.Role, request controlclient.WatchReque
 	// A record node gets only its own few epochs of each camera.
 	if role != cluster.RoleRecord {
 		w.sentEpochs = map[string][]cluster.Epoch{}
+	} else if w.knowsReferencedNodes = len(request.ReferencedNodes) > 0; w.knowsReferencedNodes {
+		for _, referenced := range request.ReferencedNodes {
+			w.referencedNodes[referenced] = struct{}{}
+		}
 	}
 	return w
 }
@@ -108,7 +114,10 @@ func (w *watcher) completeUpdate(changes viewChanges, topology *placement.Topolo
 		return update
 	}
 	for _, camera := range changes.cameras {
-		if visible := projectCamera(camera, w.name, w.role); visible != nil {
+		if update.Snapshot && camera.Revision <= w.knownRevision && w.knowsReferencedNodes {
+			// It is in the view, as the index shows. Projecting each epoch for each record node would take half a minute.
+			update.UnchangedCameras = append(update.UnchangedCameras, camera.ID)
+		} else if visible := projectCamera(camera, w.name, w.role); visible != nil {
 			w.addCamera(update, visible)
 		} else if !update.Snapshot {
 			update.DeletedCameras = append(update.DeletedCameras, camera.ID)
@@ -144,6 +153,7 @@ func (w *watcher) takeAllObjects(changes *viewChanges, current *state, index cam
 		changes.cameras = slices.Collect(maps.Values(current.cameras))
 		return
 	}
+	changes.cameras = make([]*cluster.Camera, 0, len(index[w.name]))
 	for id := range index[w.name] {
 		if camera := current.cameras[id]; camera != nil {
 			changes.cameras = append(changes.cameras, camera)
@@ -181,7 +191,7 @@ func (w *watcher) addCamera(update *controlclient.ViewUpdate, camera *cluster.Ca
 		w.sentEpochs[camera.ID] = camera.Epochs
 	}
 	if w.role != cluster.RoleGateway {
-		for name := range listCameraNodes(camera) {
+		for name := range camera.ListReferencedNodes() {
 			w.referencedNodes[name] = struct{}{}
 		}
 	}

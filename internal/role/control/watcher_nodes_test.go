@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,5 +105,30 @@ func TestFollowersServeOnlyTheRecordAndDetectNodesOfALargeCluster(t *testing.T) 
 		h.store.storeNode(cluster.Node{Name: "control-4", Role: cluster.RoleControl, State: cluster.NodeActive, DownSince: 1})
 		require.Equal(t, map[string]bool{"control-1": true, "control-2": true}, listAddresses(cluster.RoleRecord))
 		require.Equal(t, map[string]bool{"": true}, listAddresses(cluster.RoleCapture))
+	})
+}
+
+func TestResumedWatchOfARecordNodeListsTheSameView(t *testing.T) {
+	runHarness(t, 2, 40, 30, func(t *testing.T, h *harness) {
+		index := cameraIndex{}
+		for _, camera := range h.store.cameras {
+			index.replaceCamera(nil, camera)
+		}
+		name, topology := h.store.cameras["0"].Epochs[0].Nodeset[0], h.store.getLayout().Topology
+		first := newWatcher(name, cluster.RoleRecord, controlclient.WatchRequest{}).buildUpdate(&h.store.state, topology, index)
+		request := controlclient.WatchRequest{Revision: first.Revision, LeaderRevision: first.Settings.LeaderRevision}
+		var unchangedIDs []string
+		for _, camera := range first.Cameras {
+			request.ReferencedNodes = slices.AppendSeq(request.ReferencedNodes, camera.ListReferencedNodes())
+			if camera.ID != "0" {
+				unchangedIDs = append(unchangedIDs, camera.ID)
+			}
+		}
+		require.Nil(t, h.holdLastMinute("0", "hold", ""))
+		resumed := newWatcher(name, cluster.RoleRecord, request).buildUpdate(&h.store.state, topology, index)
+		require.NotEmpty(t, unchangedIDs)
+		require.ElementsMatch(t, unchangedIDs, resumed.UnchangedCameras)
+		require.Len(t, resumed.Cameras[0].Holds, 1)
+		require.ElementsMatch(t, first.Nodes, resumed.Nodes)
 	})
 }
