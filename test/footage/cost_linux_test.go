@@ -98,7 +98,7 @@ var costCases = []costCase{
 
 func measureCost(t *testing.T, clips *library, measured costCase) {
 	frames := clips.readScenes(t, measured.clip)[measured.clip]
-	r := startRig(t, clips, 1, measured.detector == "inference")
+	r := startRig(t, clips, buildNodes(1), measured.detector == "inference")
 	for index := range cameraCount {
 		id := fmt.Sprint("camera-", index)
 		r.putCamera(id, measured.detector, r.server.addStream(id, frames, index*len(frames)/cameraCount),

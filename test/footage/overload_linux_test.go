@@ -3,43 +3,52 @@ package footage
 import (
 	"cmp"
 	"fmt"
-	"os"
-	"runtime"
+	"net/http"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/media"
 )
 
-// camerasPerCore is the target of admission. FAIRCAM_FOOTAGE_CAMERAS sets another total.
-const camerasPerCore = 40
+const (
+	// A person enters the zone at entryTime of the clip. The streams start at spreadSeconds different seconds from
+	// firstSecond, so all keyframes are in phase.
+	entryTime                   = 50.3
+	firstSecond, spreadSeconds  = 32, 10
+	rushDuration, maxAlertDelay = 24 * time.Second, 3.0
+	// measurementDelay lets the capture nodes measure their cameras.
+	measurementDelay = 6 * time.Second
+)
 
-// TestTrainOnEveryCamera is the worst case: all keyframes are in phase, a train passes every camera all the time, and a
-// person enters every zone within 10 s. The whole cluster and the cameras share this process's CPUs, so choose few with
-// taskset.
-func TestTrainOnEveryCamera(t *testing.T) {
-	const entryTime, firstSecond, spreadSeconds, fps, maxAlertDelay = 50.3, 32, 10, 25, 3.0
-	clips := newLibrary(t)
-	configuredCount, _ := strconv.Atoi(os.Getenv("FAIRCAM_FOOTAGE_CAMERAS"))
-	count := cmp.Or(configuredCount, camerasPerCore*min(runtime.NumCPU(), 8))
-	frames, r := clips.readScenes(t, "before-train")["before-train"], startRig(t, clips, 1, true)
-	var urls []string
+func (r *rig) addRushStreams(prefix string, frames []media.Frame) (urls []string) {
+	const fps = 25
 	for offset := range spreadSeconds {
-		urls = append(urls, r.server.addStream(fmt.Sprint("train-", offset), frames, (firstSecond+offset)*fps))
+		urls = append(urls, r.server.addStream(fmt.Sprint(prefix, offset), frames, (firstSecond+offset)*fps))
 	}
-	for index := range count {
-		r.putCamera(fmt.Sprint("camera-", index), "inference", urls[index%spreadSeconds], scene{labels: campusLabels})
-	}
-	clipStart, start, before := r.startClips(), time.Now(), r.readParts()
-	analyzedBefore, _ := r.countFrames()
-	observations := r.observeFeed(24*time.Second, clipStart)
-	after, elapsed := r.readParts(), time.Since(start).Seconds()
-	analyzedCount, _ := r.countFrames()
+	return urls
+}
+
+func getRushID(index int) string { return fmt.Sprint("camera-", index) }
+
+// checkRushAlerts requires that each camera's first alert is that of its entry, and is in time.
+func checkRushAlerts(t *testing.T, cameraCount int, observations map[string]*observation) string {
 	var delays []float64
-	for index := range count {
-		id, entry := fmt.Sprint("camera-", index), entryTime-float64(firstSecond+index%spreadSeconds)
+	for index := range cameraCount {
+		id, entry := getRushID(index), entryTime-float64(firstSecond+index%spreadSeconds)
 		seen := cmp.Or(observations[id], &observation{})
 		first := slices.IndexFunc(seen.captureTimes, func(time float64) bool { return time >= entry-labelTolerance })
 		if assert.Zero(t, first, "%s: the entry at %.1f s has the alerts %.1f", id, entry, seen.captureTimes) {
@@ -47,10 +56,124 @@ func TestTrainOnEveryCamera(t *testing.T) {
 			assert.LessOrEqual(t, delays[len(delays)-1], maxAlertDelay, id)
 		}
 	}
-	delays = append(delays, 0)
+	require.NotEmpty(t, delays)
 	slices.Sort(delays)
-	fmt.Printf("%d cameras on %d CPUs at %.1f samples/s: %d alerts after %.2f s at the median, %.2f s at worst; "+
-		"cores: decoders %.2f, capture %.2f, detect %.2f\n", count, runtime.NumCPU(), (analyzedCount-analyzedBefore)/elapsed/float64(count),
-		len(delays)-1, delays[len(delays)/2], delays[len(delays)-1], (after[0].cpuTime-before[0].cpuTime).Seconds()/elapsed,
-		(after[1].cpuTime-before[1].cpuTime).Seconds()/elapsed, (after[2].cpuTime-before[2].cpuTime).Seconds()/elapsed)
+	return fmt.Sprintf("%d alerts after %.2f s at the median and %.2f s at worst", len(delays), delays[len(delays)/2],
+		delays[len(delays)-1])
+}
+
+// admitUntilRefused returns the number of cameras, and the last refusal.
+func (r *rig) admitUntilRefused(urls []string) (count int, refusal error) {
+	for previous := -1; count > previous; time.Sleep(measurementDelay) {
+		for previous, refusal = count, nil; refusal == nil; count++ {
+			_, refusal = r.API.PutCamera(r.t.Context(), getRushID(count), api.CameraSpec{
+				MainURL: r.mainURL, SubURL: urls[count%spreadSeconds], BitrateMbps: 0.1, Zones: []api.Zone{campusZone},
+			})
+		}
+		count--
+		require.Equal(r.t, http.StatusServiceUnavailable, apiclient.GetStatusCode(refusal), refusal)
+	}
+	return count, refusal
+}
+
+// listCPUs returns those that this process may use.
+func listCPUs(t *testing.T) (cpus []string) {
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, strconv.Itoa(cpu))
+		}
+	}
+	return cpus
+}
+
+// TestTrainOnEveryCamera is the worst case of one machine of four cores that captures and detects. It has as many cameras
+// as admission allows, a train passes each all the time, and a person enters every zone within 10 s.
+func TestTrainOnEveryCamera(t *testing.T) {
+	const coreCount, minCamerasPerCore = 4, 40
+	clips, cpus := newLibrary(t), listCPUs(t)
+	if len(cpus) < 2*coreCount {
+		t.Skipf("the machine, the other nodes and the cameras need %d CPUs", 2*coreCount)
+	}
+	frames, nodes := clips.readScenes(t, "before-train")["before-train"], buildNodes(1)
+	for index := range nodes {
+		spec := &nodes[index]
+		spec.CommandPrefix = []string{"taskset", "-c", strings.Join(cpus[coreCount:], ",")}
+		if spec.Role == cluster.RoleCapture || spec.Role == cluster.RoleDetect {
+			spec.Machine, spec.CommandPrefix[2] = "analysis", strings.Join(cpus[:coreCount], ",")
+		}
+	}
+	launcher.ShareProcesses(nodes)
+	r := startRig(t, clips, nodes, true)
+	count, refusal := r.admitUntilRefused(r.addRushStreams("train-", frames))
+	assert.GreaterOrEqual(t, count, minCamerasPerCore*coreCount)
+	readCPUTime := func() time.Duration {
+		id := r.ListNodes(cluster.RoleCapture)[0].PID()
+		return readUsage(append(listChildren(id), id)...).cpuTime
+	}
+	clipStart, start, before := r.startClips(), time.Now(), readCPUTime()
+	analyzedBefore, _ := r.countFrames()
+	observations := r.observeFeed(rushDuration, clipStart)
+	cpuTime, elapsed := readCPUTime()-before, time.Since(start).Seconds()
+	analyzedCount, _ := r.countFrames()
+	fmt.Printf("%.1f cameras/core at %.1f samples/s use %.2f of %d cores: %s\n%v\n", float64(count)/coreCount,
+		(analyzedCount-analyzedBefore)/elapsed/float64(count), cpuTime.Seconds()/elapsed, coreCount,
+		checkRushAlerts(t, count, observations), refusal)
+	status, err := r.API.GetStatus(t.Context())
+	require.NoError(t, err)
+	assert.True(t, slices.ContainsFunc(status.Problems, func(problem api.Health) bool { return problem.Kind == "detection_overload" }))
+}
+
+// TestNamedFailures records, decodes and runs the model on four converged machines. While the people enter, an eighth of
+// the cameras returns from an outage at once, a disk takes 2 s to sync, some feeds stall and a detect node hangs.
+func TestNamedFailures(t *testing.T) {
+	const healthyCount, vanishingCount, stallingCount, maxLag = 100, 15, 5, 5 * time.Second
+	clips, ctx := newLibrary(t), t.Context()
+	frames := clips.readScenes(t, "cbr")["cbr"]
+	r := startRig(t, clips, launcher.NodeCounts{Control: 1, Machines: 4, Gateway: 1}.BuildSpecs(), true)
+	healthy, vanishing, stalling := r.addRushStreams("healthy-", frames), r.addRushStreams("vanishing-", frames), r.addRushStreams("stalling-", frames)
+	for index := range healthyCount + vanishingCount + stallingCount {
+		urls := healthy
+		if index >= healthyCount+vanishingCount {
+			urls = stalling
+		} else if index >= healthyCount {
+			urls = vanishing
+		}
+		url := urls[index%spreadSeconds]
+		_, err := r.API.PutCamera(ctx, getRushID(index), api.CameraSpec{MainURL: url, SubURL: url, BitrateMbps: 1.5, Zones: []api.Zone{campusZone}})
+		require.NoError(t, err)
+	}
+	start := r.startClips()
+	var worstLag float64
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		time.Sleep(time.Until(start.Add(3 * time.Second)))
+		r.server.setOutage("vanishing-")
+		time.Sleep(5 * time.Second)
+		r.server.stalledPrefix.Store(new("stalling-"))
+		assert.NoError(t, r.InjectFault(ctx, "record-0", "disk", vfs.Faults{SyncDelay: 2 * time.Second}))
+		assert.NoError(t, r.InjectFault(ctx, "detect-1", detector.FaultName, detector.Fault{Hang: true}))
+		time.AfterFunc(4*time.Second, func() { r.server.setOutage("") })
+		for ; time.Since(start) < rushDuration; time.Sleep(250 * time.Millisecond) {
+			cameras, err := r.API.ListCameras(ctx)
+			assert.NoError(t, err)
+			for _, camera := range cameras {
+				if strings.Contains(camera.MainURL, "healthy-") {
+					worstLag = max(worstLag, camera.RecordingLagMS)
+				}
+			}
+		}
+	})
+	observations := r.observeFeed(rushDuration, start)
+	faults.Wait()
+	fmt.Printf("%s; recording lag at most %.0f ms\n", checkRushAlerts(t, healthyCount, observations), worstLag)
+	assert.Less(t, worstLag, float64(maxLag.Milliseconds()))
+	for index := range healthyCount + vanishingCount {
+		gaps, err := r.API.ListGaps(ctx, getRushID(index), start.Add(time.Second), start.Add(rushDuration-maxLag))
+		require.NoError(t, err)
+		if assert.Equal(t, index >= healthyCount, len(gaps) > 0, "%s: %+v", getRushID(index), gaps) && len(gaps) > 0 {
+			assert.NotNil(t, gaps[len(gaps)-1].End, "%s has not returned", getRushID(index))
+		}
+	}
 }

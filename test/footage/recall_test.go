@@ -45,7 +45,7 @@ func TestRecall(t *testing.T) {
 	frames := readRecallClips(t, clips, cameras)
 	for _, detector := range detectors {
 		t.Run(detector, func(t *testing.T) {
-			r, urls := startRig(t, clips, 3, true), map[string]string{}
+			r, urls := startRig(t, clips, buildNodes(3), true), map[string]string{}
 			for name := range frames {
 				urls[name] = r.server.addStream(name, frames[name], 0)
 			}

@@ -40,15 +40,18 @@ type rig struct {
 	mainURL string // a stream that costs almost nothing to record
 }
 
-func startRig(t *testing.T, clips *library, captureCount int, usesModel bool) *rig {
-	nodes := launcher.NodeCounts{Control: 1, Capture: captureCount, Record: 2, Detect: 1, Gateway: 1}.BuildSpecs()
+func buildNodes(captureCount int) []launcher.NodeSpec {
+	return launcher.NodeCounts{Control: 1, Capture: captureCount, Record: 2, Detect: 1, Gateway: 1}.BuildSpecs()
+}
+
+func startRig(t *testing.T, clips *library, nodes []launcher.NodeSpec, usesModel bool) *rig {
 	if usesModel {
 		up.ModelFlags{
 			InferenceModelFile: filepath.Join(clips.footage, "yolox_nano.onnx"), OnnxruntimeLibrary: mediatest.GetONNXRuntime(t),
 		}.AddToNodes(nodes)
 	}
 	r := &rig{t: t, server: startCameraServer(t)}
-	r.Cluster = launchertest.StartCluster(t, launcher.Options{Nodes: nodes})
+	r.Cluster = launchertest.StartCluster(t, launcher.Options{Nodes: nodes, EnableFaultInjection: true, DiskQuota: 8e9})
 	main := mediatest.EncodeClip(t, "color=gray:64x64:5:d=10", "-c:v libx264 -g 5 -bf 0")
 	r.mainURL = r.server.addStream("main", mediatest.ReadFrames(t, main), 0)
 	return r
@@ -160,7 +163,7 @@ func TestScore(t *testing.T) {
 		names = append(names, shown.name)
 	}
 	frames := clips.readScenes(t, names...)
-	r := startRig(t, clips, 1, true)
+	r := startRig(t, clips, buildNodes(1), true)
 	for _, shown := range scenes {
 		url := r.server.addStream(shown.name, frames[shown.name], 0)
 		for _, detector := range detectors {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,9 +25,12 @@ const leadInInterval = 200 * time.Millisecond
 // cameraServer plays clips over RTSP in real time, so that each frame's capture time is known.
 type cameraServer struct {
 	*gortsplib.Server
-	t       *testing.T
-	streams sync.Map // by path
-	players sync.WaitGroup
+	t        *testing.T
+	streams  sync.Map // by path
+	players  sync.WaitGroup
+	sessions sync.Map // the path of each *gortsplib.ServerSession
+	// The streams whose names have these prefixes refuse sessions, and send nothing. Nil or "" means none.
+	outagePrefix, stalledPrefix atomic.Pointer[string]
 	// started is closed at startTime. Until then each stream repeats its first frame.
 	started   chan struct{}
 	startTime time.Time
@@ -41,7 +45,24 @@ func startCameraServer(t *testing.T) *cameraServer {
 	return s
 }
 
+func hasPrefix(path string, prefix *string) bool {
+	return prefix != nil && *prefix != "" && strings.HasPrefix(strings.TrimPrefix(path, "/"), *prefix)
+}
+
+// setOutage also ends the sessions of the streams.
+func (s *cameraServer) setOutage(prefix string) {
+	s.outagePrefix.Store(&prefix)
+	for session, path := range s.sessions.Range {
+		if hasPrefix(path.(string), &prefix) {
+			session.(*gortsplib.ServerSession).Close()
+		}
+	}
+}
+
 func (s *cameraServer) findStream(path string) (*base.Response, *gortsplib.ServerStream, error) {
+	if hasPrefix(path, s.outagePrefix.Load()) {
+		return &base.Response{StatusCode: base.StatusServiceUnavailable}, nil, nil
+	}
 	if stream, found := s.streams.Load(strings.TrimPrefix(path, "/")); found {
 		return &base.Response{StatusCode: base.StatusOK}, stream.(*gortsplib.ServerStream), nil
 	}
@@ -58,7 +79,8 @@ func (s *cameraServer) OnSetup(ctx *gortsplib.ServerHandlerOnSetupCtx) (*base.Re
 	return s.findStream(ctx.Path)
 }
 
-func (*cameraServer) OnPlay(*gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
+func (s *cameraServer) OnPlay(ctx *gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
+	s.sessions.Store(ctx.Session, ctx.Path)
 	return &base.Response{StatusCode: base.StatusOK}, nil
 }
 
@@ -84,6 +106,9 @@ func (s *cameraServer) addStream(name string, frames []media.Frame, startIndex i
 	origin, ctx := time.Now(), s.t.Context()
 	sendFrame := func(frame media.Frame, captureTime time.Time) bool {
 		isRunning := concurrency.Sleep(ctx, time.Until(captureTime))
+		if hasPrefix(name, s.stalledPrefix.Load()) {
+			return isRunning
+		}
 		packets, _ := encodeFrame(slices.Collect(media.NALUnits(frame.Data)))
 		for _, packet := range packets {
 			packet.Timestamp = uint32(captureTime.Sub(origin).Microseconds() * 9 / 100)
