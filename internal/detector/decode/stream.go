@@ -199,6 +199,9 @@ func (s *Stream) pushFrame(frame queuedFrame) (skipReason string) {
 		return detector.SkipAwaitingKeyframe
 	}
 	s.frameInterval += (min(s.continuity.GetInterval(), time.Second) - s.frameInterval) / costSmoothing
+	if frame.Time < s.cadence.previousTime { // The clock has stepped back.
+		s.awakeUntil = 0
+	}
 	frame.isSample, frame.isGuaranteed = s.cadence.classifyFrame(frame.Frame)
 	s.samplingPhase.Store(int64(s.cadence.phase))
 	s.hasOutputDelay = s.hasOutputDelay || frame.PresentationOffset != 0

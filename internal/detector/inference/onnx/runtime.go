@@ -41,7 +41,8 @@ const (
 	releaseSession                 = 95
 	releaseValue                   = 96
 	releaseTensorTypeAndShapeInfo  = 99
-	functionCount                  = 100
+	addSessionConfigEntry          = 130
+	functionCount                  = 131
 )
 
 // datatypes has the element types by their number in both ONNX and the C API.
@@ -84,7 +85,11 @@ func loadLibrary(path string) (*library, error) {
 	); err != nil {
 		return nil, err
 	}
-	return l, cmp.Or(l.call(disableTelemetryEvents, l.environment), l.call(setIntraOpNumThreads, l.options, 1))
+	// The fused form of x*sigmoid(x), which follows each convolution of a YOLO model, cannot use the convolutions' blocked
+	// layout. Without it the model needs no reordering between layers, and runs a fifth faster.
+	return l, cmp.Or(l.call(disableTelemetryEvents, l.environment), l.call(setIntraOpNumThreads, l.options, 1),
+		l.call(addSessionConfigEntry, l.options, uintptr(unsafe.Pointer(newCString("optimization.disable_specified_optimizers"))),
+			uintptr(unsafe.Pointer(newCString("QuickGeluFusion")))))
 }
 
 func newCString(text string) *byte { return &append([]byte(text), 0)[0] }
