@@ -81,3 +81,19 @@ func FuzzParseCursor(f *testing.F) {
 		}
 	})
 }
+
+func TestCursorOfAGatewayThatIsBehindOnThousandsOfSourcesIsAccepted(t *testing.T) {
+	feed := newOfflineFeed()
+	for index := range 4096 {
+		source := feed.getSource(fmt.Sprint("capture-", index))
+		source.watermark = feed.env.Clock.Now().Add(-time.Duration(index) * time.Hour)
+		if source.lastEvent = source.watermark; index%2 == 0 && index < 2*maxLaggingSources {
+			source.watermark = 0 // the longest encoding
+		}
+	}
+	parsed, err := parseCursor(feed.encodeCursor())
+	require.NoError(t, err)
+	for name, source := range feed.sources {
+		require.LessOrEqual(t, parsed.getPosition(name, 0), source.watermark)
+	}
+}

@@ -3,6 +3,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// maxLeadingSources bounds the cursor during a burst. The recent events of further sources are
 	// delivered again after a resume.
 	maxLeadingSources = 32
+	// maxLaggingSources keeps the cursor within maxCursorLength. With more, the shared position moves back to the oldest
+	// of the others, whose later events are then delivered again after a resume.
+	maxLaggingSources = 800
 )
 
 // Delivery is one event and the cursor that resumes after it.
@@ -163,6 +167,9 @@ func (f *Feed) encodeCursor() string {
 			current.shared = min(current.shared, source.watermark)
 		}
 	}
+	if len(f.sources) > maxLaggingSources {
+		current.shared = f.findLaggingBound(current.shared)
+	}
 	leadingCount := 0
 	for _, source := range f.sources {
 		if source.isRetired {
@@ -176,4 +183,19 @@ func (f *Feed) encodeCursor() string {
 		}
 	}
 	return current.encode()
+}
+
+// findLaggingBound returns the latest position up to shared before which at most maxLaggingSources have their watermarks.
+func (f *Feed) findLaggingBound(shared clock.Time) clock.Time {
+	var watermarks []clock.Time
+	for _, source := range f.sources {
+		if !source.isRetired && source.watermark < shared {
+			watermarks = append(watermarks, source.watermark)
+		}
+	}
+	if len(watermarks) <= maxLaggingSources {
+		return shared
+	}
+	slices.Sort(watermarks)
+	return watermarks[maxLaggingSources]
 }

@@ -29,6 +29,8 @@ type reportKey struct {
 	node          string
 	camera        string // empty selects all the node's cameras
 	includeStages bool
+	// onlyRecording lets the report omit all but the State of the cameras that are recording.
+	onlyRecording bool
 }
 
 // reportFetch is one call to a capture node, shared by concurrent requests.
@@ -88,25 +90,39 @@ func (c *reportCache) runFetch(key reportKey, fetch *reportFetch, address string
 	defer overdueTimer.Stop()
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
-	request := captureapi.StatusRequest{IncludeStages: key.includeStages}
-	if key.camera != "" {
-		request.Cameras = []string{key.camera}
-	}
-	statuses, err := captureapi.GetCameraStatus.Call(ctx, c.client, address, request)
+	report, err := c.fetchReport(ctx, key, address)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.suspectNodes[key.node] = err != nil
 	if err == nil {
-		fetch.report = make(nodeReport, len(statuses))
-		for index := range statuses {
-			fetch.report[statuses[index].Camera] = &statuses[index]
-		}
+		fetch.report = report
 	}
 	if key.camera != "" {
 		delete(c.fetches, key)
 	}
 	close(fetch.done)
+}
+
+func (c *reportCache) fetchReport(ctx context.Context, key reportKey, address string) (nodeReport, error) {
+	if key.onlyRecording && c.control.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
+		ids, err := captureapi.ListRecordingCameras.Call(ctx, c.client, address, rpc.Empty{})
+		report, recording := make(nodeReport, len(ids)), &cluster.CameraStatus{State: cluster.CameraRecording}
+		for _, id := range ids {
+			report[id] = recording
+		}
+		return report, err
+	}
+	request := captureapi.StatusRequest{IncludeStages: key.includeStages}
+	if key.camera != "" {
+		request.Cameras = []string{key.camera}
+	}
+	statuses, err := captureapi.GetCameraStatus.Call(ctx, c.client, address, request)
+	report := make(nodeReport, len(statuses))
+	for index := range statuses {
+		report[statuses[index].Camera] = &statuses[index]
+	}
+	return report, err
 }
 
 // waitForReport returns nil when nothing recent is known about the node's cameras.

@@ -14,7 +14,7 @@ import (
 
 const (
 	kindNotRecording = "cameras_not_recording"
-	// coveragePollInterval is longer than pollInterval, because each poll reads the status of every camera.
+	// coveragePollInterval is longer than pollInterval, because each poll asks every capture node.
 	coveragePollInterval = maxFailoverDuration / 2
 )
 
@@ -30,14 +30,33 @@ type unrecordedTracker struct {
 // ends, until ctx ends. While isCutOff, the silence of all capture nodes says nothing about the cameras. A gateway that
 // reaches some cannot tell a partition from the failure of the other machines, so it announces the outage.
 func (c *Cameras) AnnounceUnrecorded(ctx context.Context, isCutOff func() bool, onHealth func(api.Health)) {
-	announceUnrecorded(ctx, c.getClusterCoverage, func() bool { return isCutOff() && !c.reachesCaptureNode(ctx) }, onHealth)
+	announceUnrecorded(ctx, c.findUnrecorded, func() bool { return isCutOff() && !c.reachesCaptureNode(ctx) }, onHealth)
+}
+
+// findUnrecorded returns a coverage that has only a group for each camera that is not recorded. Every gateway calls it all
+// the time, so it does not read the cameras' statuses.
+func (c *Cameras) findUnrecorded() (coverage api.Coverage) {
+	all := c.List()
+	admitted := make([]*cluster.Camera, 0, len(all))
+	for index := range all {
+		if all[index].RemovedAt == 0 {
+			admitted = append(admitted, &all[index])
+		}
+	}
+	for _, camera := range c.collectStatuses(context.Background(), admitted, reportKey{onlyRecording: true}) {
+		if camera.Status.State != cluster.CameraRecording {
+			coverage.Groups = append(coverage.Groups, api.CoverageGroup{Site: camera.Spec.Site, Kind: api.NotRecording, Cameras: []string{camera.ID}})
+		}
+	}
+	coverage.Time = c.clock.Now().Std()
+	return coverage
 }
 
 // reachesCaptureNode reports whether any capture node answers, even one without cameras.
 func (c *Cameras) reachesCaptureNode(ctx context.Context) bool {
 	var fetches []*reportFetch
 	for _, node := range c.control.ListNodes(cluster.RoleCapture) {
-		fetches = append(fetches, c.reports.startFetch(reportKey{node: node.Name}))
+		fetches = append(fetches, c.reports.startFetch(reportKey{node: node.Name, onlyRecording: true}))
 	}
 	return slices.ContainsFunc(fetches, func(fetch *reportFetch) bool { return fetch.waitForReport(ctx) != nil })
 }

@@ -1,0 +1,86 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
+)
+
+// polledView has capture nodes with 40 cameras each, of which the first is offline.
+type polledView struct {
+	singleCameraView
+	cameras        []cluster.Camera
+	clusterVersion int
+}
+
+func (v *polledView) GetSettings() cluster.Settings {
+	return cluster.Settings{ClusterVersion: v.clusterVersion}
+}
+
+func (v *polledView) ListCameras() []cluster.Camera { return v.cameras }
+
+func newPolledCameras(t testing.TB, nodeCount, clusterVersion int) *Cameras {
+	network, view := nodetest.NewMemoryNetwork(t), &polledView{clusterVersion: clusterVersion}
+	for nodeIndex := range nodeCount {
+		name := fmt.Sprint("capture-", nodeIndex)
+		capture := network.NewEnv(t, name, cluster.RoleCapture)
+		var statuses []cluster.CameraStatus
+		var recordingIDs []string
+		for index := range 40 {
+			id, now := fmt.Sprint(name, "-camera-", index), capture.Clock.Now()
+			view.cameras = append(view.cameras, cluster.Camera{ID: id, Owner: name, LastEpoch: 1, Spec: cluster.CameraSpec{
+				Site: name, MainURL: "rtsp://camera.invalid/main", SubURL: "rtsp://camera.invalid/sub",
+			}})
+			statuses = append(statuses, cluster.CameraStatus{
+				Camera: id, State: cluster.CameraOffline, AcknowledgedUntil: now, ReceivedUntil: now, Analysis: cluster.LaneStatus{Healthy: true},
+			})
+			if index > 0 {
+				statuses[index].State, recordingIDs = cluster.CameraRecording, append(recordingIDs, id)
+			}
+		}
+		captureapi.GetCameraStatus.Handle(capture.Server, rpc.FromGateway,
+			func(context.Context, captureapi.StatusRequest) ([]cluster.CameraStatus, error) { return statuses, nil })
+		if clusterVersion >= cluster.FormatVersion3 {
+			captureapi.ListRecordingCameras.Handle(capture.Server, rpc.FromGateway,
+				func(context.Context, rpc.Empty) ([]string, error) { return recordingIDs, nil })
+		}
+	}
+	gateway := network.NewEnv(t, "gateway", cluster.RoleGateway)
+	return NewCameras(view, gateway.Clock, gateway.Client)
+}
+
+func TestPollFindsTheUnrecordedCamerasInEachClusterVersion(t *testing.T) {
+	for _, version := range []int{cluster.FormatVersion2, cluster.FormatVersion3} {
+		clocktest.Run(t, func(t *testing.T) {
+			require.Equal(t, []api.CoverageGroup{
+				{Site: "capture-0", Kind: api.NotRecording, Cameras: []string{"capture-0-camera-0"}},
+				{Site: "capture-1", Kind: api.NotRecording, Cameras: []string{"capture-1-camera-0"}},
+			}, newPolledCameras(t, 2, version).findUnrecorded().Groups)
+		})
+	}
+}
+
+// BenchmarkPoll compares a gateway's periodic poll of 24,000 cameras with a whole coverage. It includes the capture nodes' encoding.
+func BenchmarkPoll(b *testing.B) {
+	cameras := newPolledCameras(b, 600, cluster.FormatVersion3)
+	for name, poll := range map[string]func() api.Coverage{"unrecorded": cameras.findUnrecorded, "coverage": cameras.getClusterCoverage} {
+		poll()
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				clear(cameras.reports.fetches)
+				cameras.coverageTime = time.Time{}
+				require.Len(b, poll().Groups, 600)
+			}
+		})
+	}
+}
