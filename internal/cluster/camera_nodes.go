@@ -1,6 +1,9 @@
 package cluster
 
-import "iter"
+import (
+	"iter"
+	"unique"
+)
 
 // ListReferencedNodes yields, with repeats, the nodes that the holder of a camera may need to contact.
 func (c *Camera) ListReferencedNodes() iter.Seq[string] {
@@ -29,4 +32,15 @@ func (c *Camera) ListCaptureNodes() []string {
 		}
 	}
 	return names
+}
+
+// InternNodeNames makes epochs, which have just been decoded, share their strings. Millions name a few thousand nodes.
+func InternNodeNames(epochs []Epoch) {
+	for index := range epochs {
+		epoch := &epochs[index]
+		epoch.Owner = unique.Make(epoch.Owner).Value()
+		for memberIndex, member := range epoch.Nodeset {
+			epoch.Nodeset[memberIndex] = unique.Make(member).Value()
+		}
+	}
 }

@@ -20,7 +20,7 @@ func TestPersistedClockOffsetDoesNotStepAControlNode(t *testing.T) {
 			env.Config.Control, env.Config.DataDir = []string{"stopped"}, t.TempDir()
 			previous := &Client{env: env.GetControlEnvironment(), role: role, view: newView()}
 			previous.applyUpdate(&ViewUpdate{Snapshot: true, Revision: 1}, false)
-			require.NoError(t, previous.saveView(time.Hour))
+			require.NoError(t, (&viewFile{directory: previous.env.DataDirectory}).save(previous.view, time.Hour))
 
 			client, err := Connect(t.Context(), env.GetControlEnvironment(), Options{})
 			require.NoError(t, err)
@@ -45,7 +45,7 @@ func TestConnectWithoutALeaderNeedsAPersistedView(t *testing.T) {
 
 		previous := &Client{env: env, role: env.Role, view: newView()}
 		previous.applyUpdate(&ViewUpdate{Snapshot: true, Revision: 7, Cameras: []*cluster.Camera{{ID: "camera"}}}, false)
-		require.NoError(t, previous.saveView(0))
+		require.NoError(t, (&viewFile{directory: previous.env.DataDirectory}).save(previous.view, 0))
 		client, err := Connect(t.Context(), env, Options{})
 		require.NoError(t, err)
 		defer client.Close()

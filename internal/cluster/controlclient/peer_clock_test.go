@@ -17,7 +17,7 @@ func connectWithoutLeader(t *testing.T, env *node.Env, role cluster.Role, nodes 
 	env.Config.Control, env.Config.DataDir = []string{"stopped"}, t.TempDir()
 	previous := &Client{env: env.GetControlEnvironment(), role: role, view: newView()}
 	previous.applyUpdate(&ViewUpdate{Snapshot: true, Revision: 1, Nodes: nodes}, false)
-	require.NoError(t, previous.saveView(0))
+	require.NoError(t, (&viewFile{directory: previous.env.DataDirectory}).save(previous.view, 0))
 	client, err := Connect(t.Context(), env.GetControlEnvironment(), Options{})
 	require.NoError(t, err)
 	t.Cleanup(client.Close)

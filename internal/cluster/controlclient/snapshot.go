@@ -9,13 +9,10 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/google/renameio/v2"
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -26,7 +23,6 @@ const (
 	MaxBackupBytes = 1 << 30
 
 	snapshotHeader = "faircam control state 1\n"
-	viewFileName   = "control-view"
 	// A changing view is saved at most every minPersistInterval, and for at most one part in
 	// persistDutyDivisor of the time.
 	minPersistInterval = 250 * time.Millisecond
@@ -39,6 +35,8 @@ const (
 type snapshotFile struct {
 	View            *ViewUpdate   `cbor:"View"`
 	WallClockOffset time.Duration `cbor:"WallClockOffset"`
+	// BaseRevision is, in the log of a view, the revision to which View is an update.
+	BaseRevision int64 `cbor:"BaseRevision,omitempty"`
 }
 
 func encodeSnapshot(file snapshotFile) ([]byte, error) {
@@ -75,12 +73,9 @@ func decodeSnapshot(data []byte) (snapshotFile, error) {
 
 // loadView reads the persisted view, if any, and returns the wall clock offset saved with it.
 func (c *Client) loadView() time.Duration {
-	data, err := os.ReadFile(filepath.Join(c.env.DataDirectory, viewFileName))
-	var file snapshotFile
+	file, err := readViewFile(c.env.DataDirectory)
 	if err == nil {
-		file, err = decodeSnapshot(data)
-	}
-	if err == nil {
+		internNames(file.View.Cameras)
 		c.applyUpdate(file.View, false)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		c.env.Logger.Warn("ignoring the persisted control view", "error", err)
@@ -91,6 +86,7 @@ func (c *Client) loadView() time.Duration {
 // persistView saves the view after it changes, after the wall clock steps, and when ctx ends.
 func (c *Client) persistView(ctx context.Context, savedRevision int64, savedOffset time.Duration) {
 	const offsetTolerance = 100 * time.Millisecond
+	file := viewFile{directory: c.env.DataDirectory}
 	ticker := time.NewTicker(maxPersistInterval)
 	defer ticker.Stop()
 	for {
@@ -100,10 +96,10 @@ func (c *Client) persistView(ctx context.Context, savedRevision int64, savedOffs
 		if c.view.isWatched() && (revision != savedRevision || (offset-savedOffset).Abs() > offsetTolerance) {
 			start := time.Now()
 			delay := maxPersistInterval
-			if err := c.saveView(offset); err != nil {
+			if err := file.save(c.view, offset); err != nil {
 				c.env.Logger.Warn("cannot persist the control view", "error", err)
 			} else {
-				savedRevision, savedOffset = revision, offset
+				savedRevision, savedOffset = file.revision, offset
 				delay = min(delay, max(minPersistInterval, time.Since(start)*persistDutyDivisor))
 			}
 			concurrency.Sleep(ctx, delay)
@@ -117,15 +113,6 @@ func (c *Client) persistView(ctx context.Context, savedRevision int64, savedOffs
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (c *Client) saveView(wallClockOffset time.Duration) error {
-	data, err := encodeSnapshot(snapshotFile{View: c.view.buildSnapshot(), WallClockOffset: wallClockOffset})
-	if err != nil {
-		return err
-	}
-	directory := c.env.DataDirectory
-	return renameio.WriteFile(filepath.Join(directory, viewFileName), data, 0o600, renameio.WithTempDir(directory))
 }
 
 // WriteBackup writes a consistent copy of the control state, camera passwords included. Only a

@@ -25,6 +25,9 @@ type view struct {
 	otherNodes    map[string]cluster.Node
 	subscriptions map[*Subscription]struct{}
 	updated       chan struct{} // closed and replaced by each update
+	// unsavedUpdates follows the persisted view while keepsUpdates is true.
+	unsavedUpdates []*ViewUpdate
+	keepsUpdates   bool
 }
 
 func newView() *view {
@@ -63,6 +66,7 @@ func (v *view) applyUpdate(update *ViewUpdate, fromWatch bool) {
 		Settings:  v.settings != update.Settings,
 	}
 	v.revision, v.settings, v.watched = update.Revision, update.Settings, fromWatch
+	v.keepUpdate(update)
 	close(v.updated)
 	v.updated = make(chan struct{})
 	for subscription := range v.subscriptions {
@@ -134,6 +138,10 @@ func (v *view) addOtherNodes(nodes []cluster.Node) {
 func (v *view) buildSnapshot() *ViewUpdate {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
+	return v.buildSnapshotLocked()
+}
+
+func (v *view) buildSnapshotLocked() *ViewUpdate {
 	subset := v.subset
 	return &ViewUpdate{
 		Snapshot: true, Revision: v.revision, Settings: v.settings, Subset: &subset,

@@ -72,6 +72,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 				*knownRevision = 0
 				return errViewRecovered
 			}
+			internNames(update.Cameras)
 			cameras, documents = append(cameras, update.Cameras...), append(documents, update.Documents...)
 			if !update.More {
 				update.Cameras, update.Documents, cameras, documents = cameras, documents, nil, nil
@@ -84,6 +85,12 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 			}
 			return nil
 		})
+}
+
+func internNames(decoded []*cluster.Camera) {
+	for _, camera := range decoded {
+		cluster.InternNodeNames(camera.Epochs)
+	}
 }
 
 // listReferencedNodes returns WatchRequest.ReferencedNodes.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sort"
 	"strconv"
-	"unique"
 
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -108,13 +107,7 @@ func (s *state) applyPageEntry(id string, value []byte) (err error) {
 			return err
 		}
 	}
-	for index := range page { // Millions of epochs name a few thousand nodes.
-		epoch := &page[index]
-		epoch.Owner = unique.Make(epoch.Owner).Value()
-		for memberIndex, member := range epoch.Nodeset {
-			epoch.Nodeset[memberIndex] = unique.Make(member).Value()
-		}
-	}
+	cluster.InternNodeNames(page)
 	camera.Epochs = slices.Concat(camera.Epochs[:countEpochsBefore(camera.Epochs, firstNumber)], page,
 		camera.Epochs[countEpochsBefore(camera.Epochs, firstNumber+epochsPerPage):])
 	s.cameras[cameraID] = &camera
