@@ -46,3 +46,31 @@ What failed:
 
 A person in front of high-contrast stripes breaks into parts, which can alert separately. A person wholly in front of a moving
 train is not separable by subtraction. The model has neither problem.
+
+# Third version: the fallback of a model
+
+`motion` is no longer the default where a model is. Each rule for trains and stripes was switched off in turn. None changed a score on real footage: 36 of 36
+entries with 4 false alerts, 9 of 221 missed with 90 false alerts, and 6 of 72 crossings missed, also with all six off. The clips have no waiting train with a person
+before it, so the rendered scenes of the unit tests decide.
+
+| rule | lines | without it | decision |
+| --- | --- | --- | --- |
+| Joining parts across stripes | 39 | A second alert for one person | Deleted |
+| A covered train keeps its appearance | 53 | A missed person | Kept |
+| Edges of a creeping train | 94 | A missed person, and false alerts | Kept |
+| A train's appearance as it stops | 92 | A missed person | Kept |
+| Still objects before a moving train, or on top of a static one | 102 | A missed person | Kept |
+| On-screen text without zones | 275 | Not scored: a camera with a clock alerts until someone draws `ignore_regions` | Kept |
+
+Stored cameras keep `motion` through an upgrade, so deleting the others would make them miss people or alert on their clock without any action by their owner.
+A camera with a model transfers no background: only the small reference view of `blindness` follows it.
+
+Two rules were added, for causes that are not objects:
+
+- **Rain.** Streaks of 2 pixels chained into tracks, with two false alerts a second. A morphological opening removes them, but also people under 6 pixels wide, so
+  it applies only to a picture with six streaks. Thin components alone were not enough evidence: the edges of a creeping train counted, and its test lost the person. A
+  streak must also be brighter than the background and new in that picture.
+- **Infrared.** A switch changes each material differently. The background restarts when exactly one of it and the picture is gray.
+
+`motion` and the model share `detector/change`, which decides which frames are decoded. `motion` keeps its own subtraction at 2x2 pixels with chroma, because it
+needs whole objects and costs about ten times as much.

@@ -160,7 +160,7 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	a.staticObjects = remaining
 	m.removeNoise()
 	fragments, edgeBounds := a.removeCreepingEdges(m.findObjects(minFragmentCellCount), maxPersonCellCount)
-	for _, found := range mergeFragments(m.joinAcrossStripes(fragments, maxPersonCellCount), maxPersonCellCount) {
+	for _, found := range mergeFragments(fragments, maxPersonCellCount) {
 		if a.isPartOfObject(&found, maxPersonCellCount) {
 			continue
 		}
