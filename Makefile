@@ -26,7 +26,7 @@ compile-tests: tools build $(WEB_MODULES)
 
 test: compile-tests
 	sync
-	scripts/run-side-by-side 9 'make test-scenarios' 5 'make test-audit' 6 'make -o tools -o build web-test' 10 'make test-packages'
+	scripts/run-side-by-side 10 'make test-packages' 6 'make -o tools -o build web-test' 9 'make test-scenarios' 5 'make test-audit'
 
 test-scenarios:
 	$(GO_TEST) ./scenarios
