@@ -38,15 +38,15 @@ type Settings struct {
 	FlagChange RetentionFlagChange `cbor:"FlagChange,omitzero"`
 	// AreCredentialsSuspended is true while a restored state may lack revocations. Gateways then refuse every caller.
 	AreCredentialsSuspended bool `cbor:"AreCredentialsSuspended,omitempty"`
-	// MinGeneration is, while AreCredentialsSuspended, the pki.Generation below which certificates may be revoked. Only
+	// MinCredentialVersion is, while AreCredentialsSuspended, the pki.CredentialVersion below which certificates may be revoked. Only
 	// views have it.
-	MinGeneration int64 `cbor:"MinGeneration,omitempty"`
+	MinCredentialVersion int64 `cbor:"MinGeneration,omitempty"`
 	// EpochsLostSince is the time from which the state may lack epochs. It is zero except from a restore or quorum
 	// recovery until enough record nodes have returned theirs. Only gateways' views have it.
 	EpochsLostSince clock.Time `cbor:"EpochsLostSince,omitempty"`
-	// AreRecordsMerging means that the state may also lack imports from before EpochsLostSince, and that running record
+	// AreSnapshotsMerging means that the state may also lack imports from before EpochsLostSince, and that running record
 	// nodes are about to return them. Only gateways' views have it.
-	AreRecordsMerging bool `cbor:"AreRecordsMerging,omitempty"`
+	AreSnapshotsMerging bool `cbor:"AreRecordsMerging,omitempty"`
 	// RecordNodeCount is the number of record nodes that are not leaving. It tells a restore how many to wait for. It is
 	// zero before FormatVersion2.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`

@@ -8,13 +8,9 @@ package eventlog
 
 import (
 	"errors"
-	"log/slog"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/cluster/node/eventenv"
 )
 
 var (
@@ -41,12 +37,4 @@ type Membership interface {
 }
 
 // Environment is what a publisher, store or feed needs from its node.
-type Environment struct {
-	Name, Machine string
-	DataDir       string
-	Logger        *slog.Logger
-	Clock         *clock.Clock
-	Metrics       prometheus.Registerer
-	Server        *rpc.Server
-	Client        *rpc.Client
-}
+type Environment = eventenv.Environment

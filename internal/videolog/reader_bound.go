@@ -76,13 +76,13 @@ func (r *Reader) resolveCurrentEpochs(ctx context.Context, id string, interval c
 	return epochs, coverage, nil
 }
 
-// waitForRecordMerge returns the settings once they lack AreRecordsMerging, or after requiredAnswerTimeout. A quorum
+// waitForRecordMerge returns the settings once they lack AreSnapshotsMerging, or after requiredAnswerTimeout. A quorum
 // recovery thereby delays reads across a gap, where it would otherwise fail them.
 func (r *Reader) waitForRecordMerge(ctx context.Context) cluster.Settings {
 	const pollInterval = 20 * time.Millisecond
 	for start := time.Now(); ; {
 		settings := r.GetSettings()
-		if !settings.AreRecordsMerging || time.Since(start) >= requiredAnswerTimeout ||
+		if !settings.AreSnapshotsMerging || time.Since(start) >= requiredAnswerTimeout ||
 			!concurrency.Sleep(ctx, pollInterval) {
 			return settings
 		}
@@ -97,7 +97,7 @@ func (r *Reader) addLostEpochs(coverage *Coverage, interval clock.Interval, earl
 	if settings.EpochsLostSince == 0 {
 		settings = r.GetSettings()
 	}
-	if settings.AreRecordsMerging {
+	if settings.AreSnapshotsMerging {
 		settings.EpochsLostSince = 1
 	} else if settings.EpochsLostSince == 0 {
 		return

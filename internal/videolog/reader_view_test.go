@@ -176,7 +176,7 @@ func TestOldGapIsListedOnlyAfterTheRecordsHaveMerged(t *testing.T) {
 			end := time.Now().Add(duration)
 			c.reader.GetSettings = func() cluster.Settings {
 				if time.Now().Before(end) {
-					return cluster.Settings{EpochsLostSince: toTime(5), AreRecordsMerging: true}
+					return cluster.Settings{EpochsLostSince: toTime(5), AreSnapshotsMerging: true}
 				}
 				return cluster.Settings{}
 			}

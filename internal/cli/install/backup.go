@@ -77,7 +77,7 @@ func (c *BackupCommand) Run(ctx context.Context) error {
 // callControlNode connects with a gateway's certificate, since only that role sees the whole state.
 func callControlNode(authority *pki.Authority, config nodeConfig, call func(*controlclient.Client) error) error {
 	identity := node.Config{Name: controlclient.AdministratorName, Role: cluster.RoleGateway}
-	credentials, err := authority.IssueCredentialsInGeneration(math.MaxInt64, identity.Name, identity.Role) // never stored
+	credentials, err := authority.IssueCredentialsWithVersion(math.MaxInt64, identity.Name, identity.Role) // never stored
 	if err != nil {
 		return err
 	}

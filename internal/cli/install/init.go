@@ -102,13 +102,13 @@ func (l Layout) checkUnused() error {
 }
 
 // installFirstMachine installs a control node that is a cluster of its own, and the machine's other roles.
-func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, generation pki.Generation,
+func (o *MachineOptions) installFirstMachine(ctx context.Context, authority *pki.Authority, credentialVersion pki.CredentialVersion,
 	retention time.Duration) error {
-	generations := map[cluster.Role]pki.Generation{}
+	credentialVersions := map[cluster.Role]pki.CredentialVersion{}
 	for _, role := range o.roles {
-		generations[role] = generation
+		credentialVersions[role] = credentialVersion
 	}
-	credentials, err := o.describeMachine().IssueCredentials(authority, generations)
+	credentials, err := o.describeMachine().IssueCredentials(authority, credentialVersions)
 	if err != nil {
 		return err
 	}

@@ -107,15 +107,15 @@ func (c *TokenCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var generation pki.Generation
+	var credentialVersion pki.CredentialVersion
 	if err := callControlNode(credentials.Authority, config, func(client *controlclient.Client) error {
-		generation, err = client.FetchGeneration(ctx, controlclient.JoinRevocationKind, controlclient.JoinRevocationKey)
+		credentialVersion, err = client.FetchCredentialVersion(ctx, controlclient.JoinRevocationKind, controlclient.JoinRevocationKey)
 		return err
 	}); err != nil {
 		return fmt.Errorf("read the current generation of join tokens: %w; run `faircam start` here and on a majority of "+
 			"the control machines", err)
 	}
-	issued, err := c.issueToken(c.TokenLifetime, c.Roles, generation)
+	issued, err := c.issueToken(c.TokenLifetime, c.Roles, credentialVersion)
 	if err != nil {
 		return err
 	}
@@ -129,14 +129,14 @@ type issuedToken struct {
 
 func (t issuedToken) String() string { return t.JoinToken + "\n" }
 
-func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role, generation pki.Generation) (issuedToken,
+func (l Layout) issueToken(lifetime tokenLifetime, roles []cluster.Role, credentialVersion pki.CredentialVersion) (issuedToken,
 	error) {
 	config, credentials, err := l.loadControlNode()
 	if err != nil {
 		return issuedToken{}, err
 	}
 	grant := enrollment.Grant{
-		Servers: []string{config.getReachableAddress("join-listen")}, Roles: roles, Generation: generation,
+		Servers: []string{config.getReachableAddress("join-listen")}, Roles: roles, CredentialVersion: credentialVersion,
 		ExpiresAt: time.Now().Add(time.Duration(lifetime)).Round(time.Second),
 	}
 	token, err := enrollment.IssueToken(credentials.Authority, grant)

@@ -83,7 +83,7 @@ func (c *RestoreCommand) replaceControlNodes(ctx context.Context, content backup
 	if err := c.checkControlNodesAreLost(ctx, content, installed); err != nil {
 		return err
 	}
-	if installed != nil { // It reads its credentials and the restore's generation only at its start.
+	if installed != nil { // It reads its credentials and the restore's credential version only at its start.
 		if err := c.stopNode(ctx, cluster.RoleControl); err != nil && installed.findProcess() != 0 {
 			return err
 		}
@@ -120,7 +120,7 @@ func (c *RestoreCommand) checkControlNodesAreLost(ctx context.Context, content b
 	for _, node := range nodes {
 		addresses = append(addresses, node.Address)
 	}
-	credentials, err := content.Authority.IssueCredentialsInGeneration(math.MaxInt64, controlclient.AdministratorName,
+	credentials, err := content.Authority.IssueCredentialsWithVersion(math.MaxInt64, controlclient.AdministratorName,
 		cluster.RoleControl) // never stored
 	if err != nil {
 		return err
@@ -139,8 +139,8 @@ func (c *RestoreCommand) checkControlNodesAreLost(ctx context.Context, content b
 }
 
 func (c *RestoreCommand) restoreState(ctx context.Context, content backupFile) error {
-	generation := pki.NewGeneration(time.Now()) // the machine's name may have been revoked before
-	if err := c.installFirstMachine(ctx, content.Authority, generation, content.Retention); err != nil {
+	credentialVersion := pki.NewCredentialVersion(time.Now()) // the machine's name may have been revoked before
+	if err := c.installFirstMachine(ctx, content.Authority, credentialVersion, content.Retention); err != nil {
 		return err
 	}
 	config, _, err := c.loadControlNode()
@@ -149,7 +149,7 @@ func (c *RestoreCommand) restoreState(ctx context.Context, content backupFile) e
 	}
 	// This makes the control node suspend earlier credentials when it creates the new state.
 	if err := writeDurably(filepath.Join(config.getValue("data-dir"), controlclient.RestoreFileName),
-		[]byte(generation.String())); err != nil {
+		[]byte(credentialVersion.String())); err != nil {
 		return err
 	}
 	// The new generation stops any former control node that returns. Without a log, the node is not ready before it.

@@ -39,9 +39,9 @@ func (c *Cluster) planNodes(stored *state) error {
 	}
 	hostname, _ := os.Hostname()
 	listenHost, _, _ := net.SplitHostPort(c.options.Listen)
-	generation := pki.NewGeneration(time.Now()) // a local node cannot join again after a revocation
+	credentialVersion := pki.NewCredentialVersion(time.Now()) // a local node cannot join again after a revocation
 	for index, node := range c.Nodes {
-		credentials, err := stored.Authority.IssueCredentialsInGeneration(generation, node.Name, node.Role, "127.0.0.1",
+		credentials, err := stored.Authority.IssueCredentialsWithVersion(credentialVersion, node.Name, node.Role, "127.0.0.1",
 			"localhost", hostname, cmp.Or(c.options.Nodes[index].Host, listenHost, "::1"))
 		if err != nil {
 			return err

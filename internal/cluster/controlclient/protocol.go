@@ -43,37 +43,37 @@ type Request struct {
 	// ID is equal in the attempts of one administrative request.
 	ID string `cbor:"ID,omitempty"`
 	// The control node that receives the request sets the caller from its certificate.
-	Caller           string         `cbor:"Caller,omitempty"`
-	CallerRole       cluster.Role   `cbor:"CallerRole,omitempty"`
-	CallerGeneration pki.Generation `cbor:"CallerGeneration,omitempty"`
-	Forwarded        bool           `cbor:"Forwarded,omitempty"` // a follower relayed it
+	Caller                  string                `cbor:"Caller,omitempty"`
+	CallerRole              cluster.Role          `cbor:"CallerRole,omitempty"`
+	CallerCredentialVersion pki.CredentialVersion `cbor:"CallerGeneration,omitempty"`
+	Forwarded               bool                  `cbor:"Forwarded,omitempty"` // a follower relayed it
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
 
-	FetchCameras       *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
-	FetchNodes         bool                 `cbor:"FetchNodes,omitempty"`
-	FetchRevision      bool                 `cbor:"FetchRevision,omitempty"`
-	FetchRepairTargets bool                 `cbor:"FetchRepairTargets,omitempty"`
-	GetStatus          bool                 `cbor:"GetStatus,omitempty"`
-	PutCameras         *PutCamerasRequest   `cbor:"PutCameras,omitempty"`
-	RemoveCamera       *CameraRequest       `cbor:"RemoveCamera,omitempty"`
-	PutHold            *HoldRequest         `cbor:"PutHold,omitempty"`
-	ReleaseHold        *HoldRequest         `cbor:"ReleaseHold,omitempty"`
-	DisarmZone         *DisarmRequest       `cbor:"DisarmZone,omitempty"`
-	OpenEpoch          *OpenEpochRequest    `cbor:"OpenEpoch,omitempty"`
-	CommitSeal         *SealRequest         `cbor:"CommitSeal,omitempty"`
-	ExtendNodeset      *NodesetRequest      `cbor:"ExtendNodeset,omitempty"`
-	ShrinkNodeset      *NodesetRequest      `cbor:"ShrinkNodeset,omitempty"`
-	SetNodeState       *NodeStateRequest    `cbor:"SetNodeState,omitempty"`
-	FetchDocument      *Document            `cbor:"FetchDocument,omitempty"`
-	PutDocument        *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
-	DeleteDocument     *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
-	Recover            *RecoverRequest      `cbor:"Recover,omitempty"`
-	StageDocuments     *DocumentPage        `cbor:"StageDocuments,omitempty"`
-	Retention          *RetentionRequest    `cbor:"Retention,omitempty"`
-	MergeRecord        *Record              `cbor:"MergeRecord,omitempty"`
-	StoredRevision     int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
-	AcceptCredentials  bool                 `cbor:"AcceptCredentials,omitempty"`
+	FetchCameras         *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
+	FetchNodes           bool                 `cbor:"FetchNodes,omitempty"`
+	FetchRevision        bool                 `cbor:"FetchRevision,omitempty"`
+	FetchRepairTargets   bool                 `cbor:"FetchRepairTargets,omitempty"`
+	GetStatus            bool                 `cbor:"GetStatus,omitempty"`
+	PutCameras           *PutCamerasRequest   `cbor:"PutCameras,omitempty"`
+	RemoveCamera         *CameraRequest       `cbor:"RemoveCamera,omitempty"`
+	PutHold              *HoldRequest         `cbor:"PutHold,omitempty"`
+	ReleaseHold          *HoldRequest         `cbor:"ReleaseHold,omitempty"`
+	DisarmZone           *DisarmRequest       `cbor:"DisarmZone,omitempty"`
+	OpenEpoch            *OpenEpochRequest    `cbor:"OpenEpoch,omitempty"`
+	CommitSeal           *SealRequest         `cbor:"CommitSeal,omitempty"`
+	ExtendNodeset        *NodesetRequest      `cbor:"ExtendNodeset,omitempty"`
+	ShrinkNodeset        *NodesetRequest      `cbor:"ShrinkNodeset,omitempty"`
+	SetNodeState         *NodeStateRequest    `cbor:"SetNodeState,omitempty"`
+	FetchDocument        *Document            `cbor:"FetchDocument,omitempty"`
+	PutDocument          *Document            `cbor:"PutDocument,omitempty"`    // Revision is the expected revision
+	DeleteDocument       *Document            `cbor:"DeleteDocument,omitempty"` // Revision is the expected revision
+	Recover              *RecoverRequest      `cbor:"Recover,omitempty"`
+	StageDocuments       *DocumentPage        `cbor:"StageDocuments,omitempty"`
+	Retention            *RetentionRequest    `cbor:"Retention,omitempty"`
+	MergeControlSnapshot *ControlSnapshot     `cbor:"MergeRecord,omitempty"`
+	StoredRevision       int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
+	AcceptCredentials    bool                 `cbor:"AcceptCredentials,omitempty"`
 
 	// AccessRevision makes FetchRevision also return Response.AccessCopies for that revision.
 	AccessRevision int64 `cbor:"AccessRevision,omitempty"`
@@ -95,7 +95,7 @@ type Response struct {
 	RepairTargets []cluster.RepairTarget `cbor:"RepairTargets,omitempty"`
 	// OmittedIDCount is the number of final FetchCamerasRequest.IDs that did not fit. It is zero before cluster.FormatVersion3.
 	OmittedIDCount int `cbor:"OmittedIDCount,omitempty"`
-	// IsMerged means that a MergeRecord may have changed the state.
+	// IsMerged means that a MergeControlSnapshot may have changed the state.
 	IsMerged     bool             `cbor:"IsMerged,omitempty"`
 	AccessCopies AccessCopyCounts `cbor:"AccessCopies,omitzero"`
 	// ListedRevision answers FetchNodes. It is the revision of the latest change of the retention or of the listed cameras,
@@ -200,12 +200,12 @@ type RecoverRequest struct {
 // Heartbeat registers a node and reports its progress.
 type Heartbeat struct {
 	// Generation is the highest that the sender has seen.
-	Generation       cluster.ControlGeneration `cbor:"Generation,omitzero"`
-	Name             string                    `cbor:"Name,omitempty"`             // set by the receiver, from the certificate
-	CallerRole       cluster.Role              `cbor:"CallerRole,omitempty"`       // like Name
-	CallerGeneration pki.Generation            `cbor:"CallerGeneration,omitempty"` // like Name
-	Incarnation      string                    `cbor:"Incarnation"`
-	Forwarded        bool                      `cbor:"Forwarded,omitempty"`
+	Generation              cluster.ControlGeneration `cbor:"Generation,omitzero"`
+	Name                    string                    `cbor:"Name,omitempty"`             // set by the receiver, from the certificate
+	CallerRole              cluster.Role              `cbor:"CallerRole,omitempty"`       // like Name
+	CallerCredentialVersion pki.CredentialVersion     `cbor:"CallerGeneration,omitempty"` // like Name
+	Incarnation             string                    `cbor:"Incarnation"`
+	Forwarded               bool                      `cbor:"Forwarded,omitempty"`
 	// IsRetry means that the node got no reply to its previous heartbeat.
 	IsRetry bool `cbor:"IsRetry,omitempty"`
 	// Registration is set unless the previous reply confirmed it.

@@ -57,13 +57,13 @@ type EpochInventory struct {
 	StoredInLostTail []clock.Interval `cbor:"13,keyasint,omitempty"`
 }
 
-// Record is the part of the control state that a record node keeps on its data disks.
-type Record struct {
+// ControlSnapshot is the part of the control state that a record node keeps on its data disks.
+type ControlSnapshot struct {
 	Revision     int64             `cbor:"Revision"`
 	Settings     cluster.Settings  `cbor:"Settings"`
 	Cameras      []*cluster.Camera `cbor:"Cameras,omitempty"`
 	AccessCopies []Document        `cbor:"AccessCopies,omitempty"`
-	// HasMore is true in each part of a MergeRecord but the last.
+	// HasMore is true in each part of a MergeControlSnapshot but the last.
 	HasMore bool `cbor:"HasMore,omitempty"`
 }
 
@@ -116,33 +116,33 @@ func (c *Client) AcknowledgeLosses(ctx context.Context, detectedUntil clock.Time
 	return err
 }
 
-// GetRecord returns a consistent copy of a record node's view. Its cameras are read-only.
-func (c *Client) GetRecord() Record {
+// GetControlSnapshot returns a consistent copy of a record node's view. Its cameras are read-only.
+func (c *Client) GetControlSnapshot() ControlSnapshot {
 	c.view.mutex.RLock()
 	defer c.view.mutex.RUnlock()
-	record := Record{
+	snapshot := ControlSnapshot{
 		Revision: c.view.revision, Settings: c.view.settings, Cameras: slices.Collect(maps.Values(c.view.cameras)),
 	}
 	for _, document := range c.view.documents {
 		if document.Kind == AccessCopyKind {
-			record.AccessCopies = append(record.AccessCopies, document)
+			snapshot.AccessCopies = append(snapshot.AccessCopies, document)
 		}
 	}
-	return record
+	return snapshot
 }
 
-// MergeRecord gives control what a record node's disks have and its view lacks, and returns once the view has the
+// MergeControlSnapshot gives control what a record node's disks have and its view lacks, and returns once the view has the
 // result.
-func (c *Client) MergeRecord(ctx context.Context, record Record) error {
+func (c *Client) MergeControlSnapshot(ctx context.Context, snapshot ControlSnapshot) error {
 	isMerged := false
-	for first := true; first || len(record.Cameras)+len(record.AccessCopies) > 0; first = false {
-		part := record
-		cameraCount, copyCount := CountFirstPage(record.Cameras[:min(len(record.Cameras), camerasPerCall)], EstimateCameraBytes),
-			CountFirstPage(record.AccessCopies[:min(len(record.AccessCopies), camerasPerCall)], EstimateDocumentBytes)
-		part.Cameras, record.Cameras = record.Cameras[:cameraCount], record.Cameras[cameraCount:]
-		part.AccessCopies, record.AccessCopies = record.AccessCopies[:copyCount], record.AccessCopies[copyCount:]
-		part.HasMore = len(record.Cameras)+len(record.AccessCopies) > 0
-		response, err := c.call(ctx, Request{MergeRecord: &part})
+	for first := true; first || len(snapshot.Cameras)+len(snapshot.AccessCopies) > 0; first = false {
+		part := snapshot
+		cameraCount, copyCount := CountFirstPage(snapshot.Cameras[:min(len(snapshot.Cameras), camerasPerCall)], EstimateCameraBytes),
+			CountFirstPage(snapshot.AccessCopies[:min(len(snapshot.AccessCopies), camerasPerCall)], EstimateDocumentBytes)
+		part.Cameras, snapshot.Cameras = snapshot.Cameras[:cameraCount], snapshot.Cameras[cameraCount:]
+		part.AccessCopies, snapshot.AccessCopies = snapshot.AccessCopies[:copyCount], snapshot.AccessCopies[copyCount:]
+		part.HasMore = len(snapshot.Cameras)+len(snapshot.AccessCopies) > 0
+		response, err := c.call(ctx, Request{MergeControlSnapshot: &part})
 		if err != nil {
 			return err
 		}

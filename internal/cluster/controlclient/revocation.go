@@ -12,7 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
-// A revocation is a Document whose value is the current pki.Generation, so backup and recovery include it.
+// A revocation is a Document whose value is the current pki.CredentialVersion, so backup and recovery include it.
 // The kinds end with the version of that format.
 const (
 	// NodeRevocationKind has a node's name as its key. These documents are in every node's view.
@@ -22,7 +22,7 @@ const (
 	JoinRevocationKey  = "all"
 )
 
-// RestoreFileName is the file in which `faircam restore` gives the control node that it installs the pki.Generation of
+// RestoreFileName is the file in which `faircam restore` gives the control node that it installs the pki.CredentialVersion of
 // the restore. It is in the node's data directory.
 const RestoreFileName = "restore-generation"
 
@@ -79,28 +79,28 @@ func (c *Client) getAccessRevision() (revision int64) {
 // ApplyRevocation passes document to revocations if it revokes a node's certificates.
 func ApplyRevocation(revocations *rpc.Revocations, document Document) {
 	if document.Kind == NodeRevocationKind {
-		revocations.Revoke(document.Key, pki.ParseGeneration(string(document.Value)))
+		revocations.Revoke(document.Key, pki.ParseCredentialVersion(string(document.Value)))
 	}
 }
 
-// DecodeGeneration converts the result of fetching a revocation. One that does not exist gives zero.
-func DecodeGeneration(response Response, err error) (pki.Generation, error) {
+// DecodeCredentialVersion converts the result of fetching a revocation. One that does not exist gives zero.
+func DecodeCredentialVersion(response Response, err error) (pki.CredentialVersion, error) {
 	if errors.Is(err, ErrNotFound) {
 		return 0, nil
 	} else if err != nil {
 		return 0, err
 	}
-	return pki.ParseGeneration(string(response.Document.Value)), nil
+	return pki.ParseCredentialVersion(string(response.Document.Value)), nil
 }
 
-// FetchGeneration reads the current generation of a node's certificates, or of join tokens, linearizably.
-func (c *Client) FetchGeneration(ctx context.Context, kind, key string) (pki.Generation, error) {
-	return DecodeGeneration(c.call(ctx, Request{FetchDocument: &Document{Kind: kind, Key: key}}))
+// FetchCredentialVersion reads the current credential version of a node's certificates, or of join tokens, linearizably.
+func (c *Client) FetchCredentialVersion(ctx context.Context, kind, key string) (pki.CredentialVersion, error) {
+	return DecodeCredentialVersion(c.call(ctx, Request{FetchDocument: &Document{Kind: kind, Key: key}}))
 }
 
 // RevokeJoinTokens invalidates every join token issued so far.
 func (c *Client) RevokeJoinTokens(ctx context.Context) error {
-	return AdvanceGeneration(ctx, c.call, c.env.Clock.Now().Std(), JoinRevocationKind, JoinRevocationKey)
+	return AdvanceCredentialVersion(ctx, c.call, c.env.Clock.Now().Std(), JoinRevocationKind, JoinRevocationKey)
 }
 
 // RevokeNode invalidates every certificate issued so far for a node name. It first revokes the join tokens,
@@ -109,24 +109,24 @@ func (c *Client) RevokeNode(ctx context.Context, name string) error {
 	if err := c.RevokeJoinTokens(ctx); err != nil {
 		return err
 	}
-	return AdvanceGeneration(ctx, c.call, c.env.Clock.Now().Std(), NodeRevocationKind, name)
+	return AdvanceCredentialVersion(ctx, c.call, c.env.Clock.Now().Std(), NodeRevocationKind, name)
 }
 
-// AdvanceGeneration raises a generation to at least that of clusterTime, so that the result also exceeds the generations
+// AdvanceCredentialVersion raises a credential version to at least that of clusterTime, so that the result also exceeds the credential versions
 // that a restored backup lacks. execute sends a request to control.
-func AdvanceGeneration(ctx context.Context, execute func(context.Context, Request) (Response, error), clusterTime time.Time,
+func AdvanceCredentialVersion(ctx context.Context, execute func(context.Context, Request) (Response, error), clusterTime time.Time,
 	kind, key string) error {
 	for {
 		document := Document{Kind: kind, Key: key}
 		response, err := execute(ctx, Request{FetchDocument: &document})
-		current, err := DecodeGeneration(response, err)
+		current, err := DecodeCredentialVersion(response, err)
 		if err != nil {
 			return err
 		}
 		if response.Document != nil {
 			document.Revision = response.Document.Revision
 		}
-		document.Value = []byte(max(current+1, pki.NewGeneration(clusterTime)).String())
+		document.Value = []byte(max(current+1, pki.NewCredentialVersion(clusterTime)).String())
 		if _, err = execute(ctx, Request{PutDocument: &document}); !errors.Is(err, ErrConflict) {
 			return err
 		}
@@ -140,9 +140,9 @@ func (c *Client) applyUpdate(update *ViewUpdate, fromWatch bool) {
 	}
 	// A node that has enforced the revocations of the lost state still does, and its video keeps flowing. A control node
 	// must hear the suspended record nodes, so its handlers check each call.
-	c.hasHadRevocations = c.hasHadRevocations || update.Settings.MinGeneration == 0
-	if !c.hasHadRevocations && c.role != cluster.RoleControl || update.Settings.MinGeneration == 0 {
-		c.env.Client.Revocations.Suspend(pki.Generation(update.Settings.MinGeneration))
+	c.hasHadRevocations = c.hasHadRevocations || update.Settings.MinCredentialVersion == 0
+	if !c.hasHadRevocations && c.role != cluster.RoleControl || update.Settings.MinCredentialVersion == 0 {
+		c.env.Client.Revocations.Suspend(pki.CredentialVersion(update.Settings.MinCredentialVersion))
 	}
 	c.view.applyUpdate(update, fromWatch)
 }

@@ -73,12 +73,12 @@ func (m Machine) Validate() error {
 	return nil
 }
 
-// IssueCredentials returns the credentials of each of the machine's nodes, in the generation of its role.
+// IssueCredentials returns the credentials of each of the machine's nodes, in the credential version of its role.
 func (m Machine) IssueCredentials(authority *pki.Authority,
-	generations map[cluster.Role]pki.Generation) (map[cluster.Role]*pki.Credentials, error) {
+	credentialVersions map[cluster.Role]pki.CredentialVersion) (map[cluster.Role]*pki.Credentials, error) {
 	issued := map[cluster.Role]*pki.Credentials{}
 	for _, role := range m.Roles {
-		credentials, err := authority.IssueCredentialsInGeneration(generations[role], GetNodeName(m.Name, role), role,
+		credentials, err := authority.IssueCredentialsWithVersion(credentialVersions[role], GetNodeName(m.Name, role), role,
 			m.Hosts...)
 		if err != nil {
 			return nil, err

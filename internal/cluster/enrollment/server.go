@@ -86,7 +86,7 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 		return membership, http.StatusForbidden, err
 	}
 	verified, _ := parseToken(token)
-	state, status, err := s.claimNodeNames(request.Context(), machine, verified.Grant.Generation)
+	state, status, err := s.claimNodeNames(request.Context(), machine, verified.Grant.CredentialVersion)
 	if err != nil {
 		return membership, status, err
 	}
@@ -95,7 +95,7 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 	if len(membership.ControlAddresses) == 0 {
 		return membership, http.StatusServiceUnavailable, errors.New("no control node has registered yet")
 	}
-	if membership.Credentials, err = machine.IssueCredentials(authority, state.nodeGenerations); err != nil {
+	if membership.Credentials, err = machine.IssueCredentials(authority, state.nodeCredentialVersions); err != nil {
 		return membership, http.StatusInternalServerError, err
 	}
 	s.env.Logger.Info("machine joined", "machine", machine.Name, "roles", machine.Roles, "client", request.RemoteAddr)
@@ -104,7 +104,7 @@ func (s *server) enrollMachine(request *http.Request) (membership Membership, st
 
 // claimNodeNames revokes the certificates of the nodes that machine replaces, so that a machine which returns cannot
 // act under their names. It returns the state after that.
-func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGeneration pki.Generation) (joinState, int, error) {
+func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenCredentialVersion pki.CredentialVersion) (joinState, int, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
 	defer cancel()
 	var revokedNames []string
@@ -113,7 +113,7 @@ func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGener
 		if err != nil {
 			return state, http.StatusServiceUnavailable, err
 		}
-		if tokenGeneration < state.tokenGeneration {
+		if tokenCredentialVersion < state.tokenCredentialVersion {
 			return state, http.StatusForbidden, errRevokedToken
 		}
 		replacedNames, err := checkNodeNames(machine, state.nodes)
@@ -127,7 +127,7 @@ func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGener
 		}
 		for _, name := range replacedNames {
 			revokedNames = append(revokedNames, name)
-			if err := controlclient.AdvanceGeneration(ctx, s.executeRequest, s.env.Clock.Now().Std(),
+			if err := controlclient.AdvanceCredentialVersion(ctx, s.executeRequest, s.env.Clock.Now().Std(),
 				controlclient.NodeRevocationKind, name); err != nil {
 				return state, http.StatusServiceUnavailable, err
 			}
@@ -137,32 +137,32 @@ func (s *server) claimNodeNames(ctx context.Context, machine Machine, tokenGener
 
 // joinState is the part of the control state on which one join depends.
 type joinState struct {
-	nodes           []cluster.Node
-	nodeGenerations map[cluster.Role]pki.Generation
-	tokenGeneration pki.Generation
-	revokedNames    []string // by claimNodeNames
+	nodes                  []cluster.Node
+	nodeCredentialVersions map[cluster.Role]pki.CredentialVersion
+	tokenCredentialVersion pki.CredentialVersion
+	revokedNames           []string // by claimNodeNames
 }
 
-// fetchState reads the generation of tokens last, and the revocation of a node raises it first. A token
-// from before that revocation therefore never obtains a certificate of the new generation.
+// fetchState reads the credential version of tokens last, and the revocation of a node raises it first. A token
+// from before that revocation therefore never obtains a certificate of the new credential version.
 func (s *server) fetchState(ctx context.Context, machine Machine) (joinState, error) {
 	response, err := s.executeRequest(ctx, controlclient.Request{FetchNodes: true})
 	if err != nil {
 		return joinState{}, err
 	}
-	state := joinState{nodes: response.Nodes, nodeGenerations: map[cluster.Role]pki.Generation{}}
+	state := joinState{nodes: response.Nodes, nodeCredentialVersions: map[cluster.Role]pki.CredentialVersion{}}
 	for _, role := range machine.Roles {
-		if state.nodeGenerations[role], err = s.fetchGeneration(ctx, controlclient.NodeRevocationKind,
+		if state.nodeCredentialVersions[role], err = s.fetchCredentialVersion(ctx, controlclient.NodeRevocationKind,
 			GetNodeName(machine.Name, role)); err != nil {
 			return joinState{}, err
 		}
 	}
-	state.tokenGeneration, err = s.fetchGeneration(ctx, controlclient.JoinRevocationKind, controlclient.JoinRevocationKey)
+	state.tokenCredentialVersion, err = s.fetchCredentialVersion(ctx, controlclient.JoinRevocationKind, controlclient.JoinRevocationKey)
 	return state, err
 }
 
-func (s *server) fetchGeneration(ctx context.Context, kind, key string) (pki.Generation, error) {
-	return controlclient.DecodeGeneration(s.executeRequest(ctx, controlclient.Request{
+func (s *server) fetchCredentialVersion(ctx context.Context, kind, key string) (pki.CredentialVersion, error) {
+	return controlclient.DecodeCredentialVersion(s.executeRequest(ctx, controlclient.Request{
 		FetchDocument: &controlclient.Document{Kind: kind, Key: key},
 	}))
 }

@@ -4,7 +4,7 @@
 // that the cluster has authenticated. The new machine sends it only after the server has proved, by
 // a certificate under the pinned root, that it is a control node of that cluster. Tokens are not
 // stored, so any control node accepts them and any number of machines can join at once. They are
-// revoked all together, by raising the generation that a token must have.
+// revoked all together, by raising the credential version that a token must have.
 package enrollment
 
 import (
@@ -27,8 +27,8 @@ import (
 // MaxTokenLifetime is the longest validity of a join token.
 const MaxTokenLifetime = 7 * 24 * time.Hour
 
-// A token is a prefix and its CBOR in base64. The prefix of version 1 implies generation zero, and that of
-// version 2 states the generation.
+// A token is a prefix and its CBOR in base64. The prefix of version 1 implies credential version zero, and that of
+// version 2 states the credential version.
 const (
 	tokenPrefix            = "fcjoin1_"
 	generationPrefixFormat = "fcjoin2_%d_"
@@ -49,16 +49,16 @@ type Grant struct {
 	// Roles are the roles that the token may obtain. Empty means all.
 	Roles     []cluster.Role
 	ExpiresAt time.Time
-	// Generation is the cluster's current generation of join tokens.
-	Generation pki.Generation `cbor:"-"`
+	// CredentialVersion is the cluster's current credential version of join tokens.
+	CredentialVersion pki.CredentialVersion `cbor:"-"`
 }
 
 // getPrefix uses version 1 where it suffices, because releases without revocation read only that.
 func (g Grant) getPrefix() string {
-	if g.Generation == 0 {
+	if g.CredentialVersion == 0 {
 		return tokenPrefix
 	}
-	return fmt.Sprintf(generationPrefixFormat, g.Generation)
+	return fmt.Sprintf(generationPrefixFormat, g.CredentialVersion)
 }
 
 type token struct {
@@ -89,11 +89,11 @@ func parseToken(text string) (token, error) {
 	if err != nil || cbor.Unmarshal(data, &parsed) != nil || len(parsed.Grant.Servers) == 0 {
 		return token{}, errMalformedToken
 	}
-	parsed.Grant.Generation = pki.ParseGeneration(match[1])
+	parsed.Grant.CredentialVersion = pki.ParseCredentialVersion(match[1])
 	return parsed, nil
 }
 
-// verifyToken returns an error unless text lets its holder obtain roles at now. The caller checks its generation.
+// verifyToken returns an error unless text lets its holder obtain roles at now. The caller checks its credential version.
 func verifyToken(authority *pki.Authority, text string, roles []cluster.Role, now time.Time) error {
 	parsed, err := parseToken(text)
 	if err != nil || !hmac.Equal(parsed.MAC, computeMAC(authority, parsed.Grant)) {

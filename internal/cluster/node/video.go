@@ -1,6 +1,6 @@
 package node
 
-import "github.com/faircam/faircam/internal/videolog/videoenv"
+import "github.com/faircam/faircam/internal/cluster/node/videoenv"
 
 // GetVideoEnvironment returns the part of the environment that the video log uses.
 func (e *Env) GetVideoEnvironment() videoenv.Environment {

@@ -70,13 +70,13 @@ func NewCellAuthority(cellName string) (authority *Authority, adminToken string,
 }
 
 // IssueCredentials returns a node's certificate with the secrets that its role needs. The
-// certificate is also valid for hosts, which are DNS names or IP addresses. Its generation is zero.
+// certificate is also valid for hosts, which are DNS names or IP addresses. Its credential version is zero.
 func (a *Authority) IssueCredentials(name string, role cluster.Role, hosts ...string) (*Credentials, error) {
-	return a.IssueCredentialsInGeneration(0, name, role, hosts...)
+	return a.IssueCredentialsWithVersion(0, name, role, hosts...)
 }
 
-// IssueCredentialsInGeneration is IssueCredentials for a name whose certificates may have been revoked.
-func (a *Authority) IssueCredentialsInGeneration(generation Generation, name string, role cluster.Role,
+// IssueCredentialsWithVersion is IssueCredentials for a name whose certificates may have been revoked.
+func (a *Authority) IssueCredentialsWithVersion(credentialVersion CredentialVersion, name string, role cluster.Role,
 	hosts ...string) (*Credentials, error) {
 	root, err := a.Root.Parse()
 	if err != nil {
@@ -84,7 +84,7 @@ func (a *Authority) IssueCredentialsInGeneration(generation Generation, name str
 	}
 	template := &x509.Certificate{
 		Subject: pkix.Name{
-			CommonName: name, OrganizationalUnit: []string{string(role)}, SerialNumber: generation.String(),
+			CommonName: name, OrganizationalUnit: []string{string(role)}, SerialNumber: credentialVersion.String(),
 		},
 		DNSNames:    []string{ServerName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,

@@ -18,9 +18,9 @@ import (
 // Peer is the authenticated identity of the other end of a connection.
 type Peer struct {
 	net.Addr
-	Name       string
-	Role       cluster.Role
-	Generation pki.Generation // of its certificate
+	Name              string
+	Role              cluster.Role
+	CredentialVersion pki.CredentialVersion // of its certificate
 	// IsLocal means that the peer is in this process, and the connection passes buffers by reference.
 	IsLocal bool
 }
@@ -29,7 +29,7 @@ func identifyPeer(certificate *x509.Certificate, address net.Addr) Peer {
 	subject := certificate.Subject
 	return Peer{
 		Addr: address, Name: subject.CommonName, Role: cluster.Role(strings.Join(subject.OrganizationalUnit, "")),
-		Generation: pki.GetGeneration(certificate),
+		CredentialVersion: pki.GetCredentialVersion(certificate),
 	}
 }
 

@@ -16,10 +16,10 @@ var errSuspended = errors.New("its certificate is from before a restore, and is 
 
 // Revocations refuses the peers whose certificates are revoked. The zero value refuses none.
 type Revocations struct {
-	mutex          sync.Mutex
-	minGenerations map[string]pki.Generation // by node name
-	suspendedBelow pki.Generation
-	conns          sync.Map // each open revocableConn, as a key
+	mutex                 sync.Mutex
+	minCredentialVersions map[string]pki.CredentialVersion // by node name
+	suspendedBelow        pki.CredentialVersion
+	conns                 sync.Map // each open revocableConn, as a key
 }
 
 type revocableConn interface {
@@ -27,28 +27,28 @@ type revocableConn interface {
 	Close() error
 }
 
-// Revoke refuses the certificates of a node below minGeneration and closes their connections. A lower
+// Revoke refuses the certificates of a node below minCredentialVersion and closes their connections. A lower
 // value than an earlier one has no effect, so an outdated copy of the control state restores no access.
-func (r *Revocations) Revoke(nodeName string, minGeneration pki.Generation) {
+func (r *Revocations) Revoke(nodeName string, minCredentialVersion pki.CredentialVersion) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if minGeneration <= r.minGenerations[nodeName] {
+	if minCredentialVersion <= r.minCredentialVersions[nodeName] {
 		return
 	}
-	if r.minGenerations == nil {
-		r.minGenerations = map[string]pki.Generation{}
+	if r.minCredentialVersions == nil {
+		r.minCredentialVersions = map[string]pki.CredentialVersion{}
 	}
-	r.minGenerations[nodeName] = minGeneration
+	r.minCredentialVersions[nodeName] = minCredentialVersion
 	r.closeRefusedConnections()
 }
 
-// Suspend refuses every certificate below minGeneration until the next call, and closes its connections. It exempts
+// Suspend refuses every certificate below minCredentialVersion until the next call, and closes its connections. It exempts
 // control nodes, which have the key that signs certificates.
-func (r *Revocations) Suspend(minGeneration pki.Generation) {
+func (r *Revocations) Suspend(minCredentialVersion pki.CredentialVersion) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if minGeneration != r.suspendedBelow {
-		r.suspendedBelow = minGeneration
+	if minCredentialVersion != r.suspendedBelow {
+		r.suspendedBelow = minCredentialVersion
 		r.closeRefusedConnections()
 	}
 }
@@ -63,9 +63,9 @@ func (r *Revocations) closeRefusedConnections() {
 
 func (r *Revocations) checkPeer(peer Peer) error {
 	switch {
-	case peer.Generation < r.minGenerations[peer.Name]:
+	case peer.CredentialVersion < r.minCredentialVersions[peer.Name]:
 		return ErrRevoked
-	case peer.Generation < r.suspendedBelow && peer.Role != cluster.RoleControl:
+	case peer.CredentialVersion < r.suspendedBelow && peer.Role != cluster.RoleControl:
 		return errSuspended
 	}
 	return nil

@@ -189,7 +189,7 @@ func TestFrameConnectionObeysRolesPartitionsAndRevocations(t *testing.T) {
 		_, _, err = blocked.ReadFrame()
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
-		server.Revocations.Revoke("capture-0", pki.NewGeneration(time.Now().Add(time.Hour)))
+		server.Revocations.Revoke("capture-0", pki.NewCredentialVersion(time.Now().Add(time.Hour)))
 		_, _, err = conn.ReadFrame()
 		require.Error(t, err)
 	})

@@ -26,12 +26,12 @@ func TestTrialRestoreAnnouncesItsLeaderToNoNode(t *testing.T) {
 // The trial has a copy of record-0, and the other nodes of the backup still run in production.
 func TestRestoreAnnouncesItsLeaderOnlyToNodesThatHaveRegisteredSince(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
-		record := h.buildRecord("record-0")
+		snapshot := h.buildControlSnapshot("record-0")
 		clear(h.running)
 		h.restoreBackup(h.store.clone())
 		h.startNode("record-0", cluster.RoleRecord)
 		h.advanceTime(time.Second)
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		h.recovery.finishRestore()
 		h.advanceTime(time.Minute)
 		require.NotZero(t, h.store.nodes["capture-0"].DownSince)

@@ -148,17 +148,17 @@ func TestRestoreReturnsALengtheningThatOnlyRecordNodesKnow(t *testing.T) {
 			h.advanceTime(2 * time.Minute)
 			backup := h.store.clone()
 			require.Nil(t, h.putRetention("0", 2*time.Minute, false))
-			records := []*controlclient.Record{h.buildRecord("record-0")}
+			snapshots := []*controlclient.ControlSnapshot{h.buildControlSnapshot("record-0")}
 			h.advanceTime(time.Second)
 			require.Nil(t, h.putRetention("0", time.Hour, false))
 			require.Nil(t, h.putRetention("added", time.Hour, false))
 			h.advanceTime(2 * time.Minute)
-			records = append(records, h.buildRecord("record-1"))
+			snapshots = append(snapshots, h.buildControlSnapshot("record-1"))
 			expected := h.getRecordedExpiry("0")
 
 			h.restoreBackup(backup)
 			for _, index := range order {
-				h.merger.mergeRecord(fmt.Sprint("record-", index), records[index])
+				h.merger.mergeControlSnapshot(fmt.Sprint("record-", index), snapshots[index])
 			}
 			require.Nil(t, h.retention.setRetention(time.Minute, true))
 			require.Nil(t, h.retention.confirmClock(h.clock.Now()))

@@ -96,7 +96,7 @@ func TestRecoveredStateReturnsTheClusterVersion(t *testing.T) {
 		"record": func(version int) *controlclient.Request {
 			return &controlclient.Request{
 				CallerRole: cluster.RoleRecord, Caller: "record-0",
-				MergeRecord: &controlclient.Record{Settings: cluster.Settings{ClusterVersion: version}},
+				MergeControlSnapshot: &controlclient.ControlSnapshot{Settings: cluster.Settings{ClusterVersion: version}},
 			}
 		},
 	} {

@@ -38,8 +38,8 @@ type Config struct {
 	Retention   cluster.Retention `placeholder:"DURATION" help:"How long a new cluster keeps video, such as 14d. Default: whatever the disks hold. Changing it later is a request like 'faircam retention set'; an unchanged value overrides nothing."`
 	NodesetSize int               `default:"4" help:"Record nodes among which each camera chooses its two copies, from 4 to 6."`
 
-	restoreGeneration pki.Generation // see readRestoreGeneration
-	controlGeneration int64          // the Number of the leader's cluster.ControlGeneration
+	restoreCredentialVersion pki.CredentialVersion // see readRestoreCredentialVersion
+	controlGeneration        int64                 // the Number of the leader's cluster.ControlGeneration
 }
 
 func (c *Config) validate() error {
@@ -70,7 +70,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	var err error
-	if config.restoreGeneration, err = readRestoreGeneration(env.Config.DataDir); err != nil {
+	if config.restoreCredentialVersion, err = readRestoreCredentialVersion(env.Config.DataDir); err != nil {
 		return err
 	}
 	s := &server{env: env, config: config, relaySlots: semaphore.NewWeighted(maxConcurrentRelays)}
@@ -103,7 +103,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 func (s *server) serveMember(ctx context.Context, member *consensus.Member) error {
 	group, ctx := errgroup.WithContext(ctx)
 	replica := newReplica(member, &s.env.Server.Revocations, ctx.Done())
-	replica.minGeneration.Store(int64(s.config.restoreGeneration))
+	replica.minCredentialVersion.Store(int64(s.config.restoreCredentialVersion))
 	s.replica.Store(replica)
 	defer s.replica.Store(nil)
 	s.env.SetReady(true)

@@ -40,8 +40,8 @@ func newController(loaded state, config Config, monitor *monitor, metrics *metri
 	c := buildController(newStateStore(loaded, monitor.clock), config, monitor, metrics, listMembers)
 	header := &c.store.header
 	lastRevision := c.store.startLeaderRange()
-	if lastRevision == 0 && (config.restoreGeneration != 0 || config.controlGeneration != 0) {
-		c.recovery.suspendCredentials(config.restoreGeneration)
+	if lastRevision == 0 && (config.restoreCredentialVersion != 0 || config.controlGeneration != 0) {
+		c.recovery.suspendCredentials(config.restoreCredentialVersion)
 	} else if lastRevision == 0 {
 		header.Settings.ClusterVersion = cluster.FormatVersion
 	}

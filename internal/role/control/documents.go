@@ -17,7 +17,7 @@ type documentService struct {
 }
 
 func (d *documentService) fetchDocument(request *controlclient.Document) (*controlclient.Document, *controlclient.Error) {
-	if raised := d.raiseGeneration(request); raised != nil {
+	if raised := d.raiseCredentialVersion(request); raised != nil {
 		return raised, nil
 	}
 	if stored, exists := d.store.documents[getDocumentID(request)]; exists {
@@ -85,14 +85,14 @@ func (d *documentService) deleteDocument(request *controlclient.Document,
 	return err
 }
 
-// raiseGeneration returns the requested revocation with the generation of the restore, or nil unless that is higher.
-// New certificates and join tokens thereby get that generation, and earlier join tokens are refused.
-func (d *documentService) raiseGeneration(request *controlclient.Document) *controlclient.Document {
-	stored, generation := d.store.documents[getDocumentID(request)], d.store.header.Restore.Generation
+// raiseCredentialVersion returns the requested revocation with the credential version of the restore, or nil unless that is higher.
+// New certificates and join tokens thereby get that credential version, and earlier join tokens are refused.
+func (d *documentService) raiseCredentialVersion(request *controlclient.Document) *controlclient.Document {
+	stored, credentialVersion := d.store.documents[getDocumentID(request)], d.store.header.Restore.CredentialVersion
 	isRevocation := request.Kind == controlclient.NodeRevocationKind || request.Kind == controlclient.JoinRevocationKind
-	if !isRevocation || pki.ParseGeneration(string(stored.Value)) >= generation {
+	if !isRevocation || pki.ParseCredentialVersion(string(stored.Value)) >= credentialVersion {
 		return nil
 	}
-	stored.Kind, stored.Key, stored.Value = request.Kind, request.Key, []byte(generation.String())
+	stored.Kind, stored.Key, stored.Value = request.Kind, request.Key, []byte(credentialVersion.String())
 	return &stored
 }

@@ -41,7 +41,7 @@ func (e *epochService) openEpoch(caller string, request *controlclient.OpenEpoch
 			camera.ID, placement.CopyCount, len(nodeset))
 	}
 	if e.recovery.mayLackEpochs() {
-		return 0, errRecordsUnmerged
+		return 0, errSnapshotsUnmerged
 	}
 	var domains []byte
 	if !e.nodesets.isOneDomainAllowed() {

@@ -39,10 +39,10 @@ func TestRolledBackStateExpiresNoEventUntilItsRetentionIsConfirmed(t *testing.T)
 		require.NotZero(t, image.header.Settings.ConfirmedTime)
 		require.Nil(t, h.retention.setRetention(365*24*time.Hour, false))
 		h.advanceTime(time.Second)
-		record := &controlclient.Record{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
+		snapshot := &controlclient.ControlSnapshot{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
 
 		h.electLeader(image)
-		require.True(t, h.merger.mergeRecord("record-0", record))
+		require.True(t, h.merger.mergeControlSnapshot("record-0", snapshot))
 		h.advanceTime(time.Minute)
 		require.Zero(t, h.store.header.Settings.ConfirmedTime)
 		require.Nil(t, h.retention.setRetention(time.Second, true))

@@ -27,12 +27,12 @@ func TestReleasedHoldOfAPrunedCameraThatIsNotForgottenYetDoesNotReturn(t *testin
 			pruned.Epochs = nil
 			require.True(t, h.auditor.applyAudit(&inventoryAudit{revised: []cluster.Camera{pruned}}))
 			require.Nil(t, h.holds.releaseHold(request))
-			record := h.buildRecord("record-0")
-			record.AccessCopies = buildUpload(h.store.state).Documents
+			snapshot := h.buildControlSnapshot("record-0")
+			snapshot.AccessCopies = buildUpload(h.store.state).Documents
 
 			h.restoreBackup(backup)
 			h.access.setAccessKey([]byte("secret"))
-			h.merger.mergeRecord("record-0", record)
+			h.merger.mergeControlSnapshot("record-0", snapshot)
 			require.Empty(t, h.store.cameras["0"].Holds)
 			require.NotZero(t, h.store.cameras["0"].RemovedAt)
 		})

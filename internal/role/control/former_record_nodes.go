@@ -6,7 +6,7 @@ import (
 )
 
 // formerRecordNodeKind has a document for each record node that is leaving. No revocation waits for such a node, so its
-// record must not count toward a restore's majority. The documents have access copies, because the backup can be older.
+// snapshot must not count toward a restore's majority. The documents have access copies, because the backup can be older.
 const formerRecordNodeKind = "former_record_node/1"
 
 // updateFormerRecordNode follows an admin's change of a node's state.
@@ -27,7 +27,7 @@ func (g *recoveryGuard) isFormerRecordNode(name string) bool {
 	return exists
 }
 
-// countMergedNodes omits the nodes that the backup or any record knows to be leaving.
+// countMergedNodes omits the nodes that the backup or any snapshot knows to be leaving.
 func (g *recoveryGuard) countMergedNodes() (count int) {
 	for _, name := range g.store.header.Restore.MergedNodes {
 		if !g.store.nodes[name].IsLeaving() && !g.isFormerRecordNode(name) {

@@ -24,7 +24,7 @@ func (s *server) handleRequest(ctx context.Context, request controlclient.Reques
 		return controlclient.Response{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}, nil
 	}
 	if peer := rpc.GetPeer(ctx); !request.Forwarded || peer.Role != cluster.RoleControl {
-		request.Caller, request.CallerRole, request.CallerGeneration = peer.Name, peer.Role, peer.Generation
+		request.Caller, request.CallerRole, request.CallerCredentialVersion = peer.Name, peer.Role, peer.CredentialVersion
 	}
 	if leader := s.leader.Load(); leader != nil {
 		if err := s.restrictRequest(&request); err != nil {
@@ -55,7 +55,7 @@ func (s *server) handleWatch(ctx context.Context, request controlclient.WatchReq
 	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request),
 		func(update controlclient.ViewUpdate) error {
 			// A replica that was empty when the watch began learns of a suspension only with the state.
-			if peer.Role != cluster.RoleRecord && s.isSuspended(peer.Role, peer.Generation) {
+			if peer.Role != cluster.RoleRecord && s.isSuspended(peer.Role, peer.CredentialVersion) {
 				return errCertificateSuspended
 			}
 			s.metrics.watchMessages.Inc()

@@ -30,7 +30,7 @@ func (s *server) handleHeartbeat(ctx context.Context, peer rpc.Peer, heartbeat *
 		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable.WithMessage("%v", err)}
 	}
 	if !heartbeat.Forwarded || peer.Role != cluster.RoleControl {
-		heartbeat.Name, heartbeat.CallerRole, heartbeat.CallerGeneration = peer.Name, peer.Role, peer.Generation
+		heartbeat.Name, heartbeat.CallerRole, heartbeat.CallerCredentialVersion = peer.Name, peer.Role, peer.CredentialVersion
 		if heartbeat.Registration != nil {
 			heartbeat.Registration.Name, heartbeat.Registration.Role = peer.Name, peer.Role
 		}
@@ -39,7 +39,7 @@ func (s *server) handleHeartbeat(ctx context.Context, peer rpc.Peer, heartbeat *
 	if leader == nil {
 		return s.relayHeartbeat(ctx, heartbeat)
 	}
-	if heartbeat.CallerRole != cluster.RoleRecord && s.isSuspended(heartbeat.CallerRole, heartbeat.CallerGeneration) {
+	if heartbeat.CallerRole != cluster.RoleRecord && s.isSuspended(heartbeat.CallerRole, heartbeat.CallerCredentialVersion) {
 		return controlclient.HeartbeatReply{Err: errCertificateSuspended}
 	}
 	if heartbeat.CallerRole == cluster.RoleControl {

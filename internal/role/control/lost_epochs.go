@@ -24,7 +24,7 @@ import (
 // maxEpochFloor leaves numbers to allocate even if the clock is a century ahead.
 const maxEpochFloor = math.MaxUint32 - 1<<28
 
-var errRecordsUnmerged = controlclient.ErrUnavailable.WithMessage("the control state may lack epochs, and opens none " +
+var errSnapshotsUnmerged = controlclient.ErrUnavailable.WithMessage("the control state may lack epochs, and opens none " +
 	"until the record nodes have returned theirs")
 
 // recoveryGuard upholds those invariants: it tracks which record nodes a restored or recovered state still waits for.
@@ -39,7 +39,7 @@ type recoveryGuard struct {
 
 	// epochFloor is below the number of each epoch that this leader opens.
 	epochFloor uint32
-	// mergedNodes has the record nodes that have merged their record. It is nil unless this leader waits for them.
+	// mergedNodes has the record nodes that have merged their snapshot. It is nil unless this leader waits for them.
 	mergedNodes map[string]bool
 }
 
@@ -71,7 +71,7 @@ func (g *recoveryGuard) startRecovery(lost revisionRange) {
 	}
 }
 
-// noteRollback takes from a record that this generation has lost its revisions after lostAfter, as on an old disk.
+// noteRollback takes from a snapshot that this generation has lost its revisions after lostAfter, as on an old disk.
 func (g *recoveryGuard) noteRollback(lostAfter int64) {
 	hasStart := func(skipped revisionRange) bool { return skipped.After == lostAfter }
 	if index := slices.IndexFunc(g.store.header.Skipped, hasStart); index >= 0 && lostAfter != 0 &&
@@ -94,16 +94,16 @@ func (g *recoveryGuard) mayLackEpochs() bool {
 }
 
 // getEpochsLostSince returns cluster.Settings.EpochsLostSince. A lost import can fill a gap of any age, which
-// AreRecordsMerging covers while the record nodes are running.
+// AreSnapshotsMerging covers while the record nodes are running.
 func (s *state) getEpochsLostSince() clock.Time {
-	if s.header.isRestoring() || s.header.IsRecoveryUnmerged && !s.areRecordsMerging() {
+	if s.header.isRestoring() || s.header.IsRecoveryUnmerged && !s.areSnapshotsMerging() {
 		return 1
 	}
 	return getRevisionTime(s.header.RecoveredRevision)
 }
 
-// areRecordsMerging returns cluster.Settings.AreRecordsMerging.
-func (s *state) areRecordsMerging() bool {
+// areSnapshotsMerging returns cluster.Settings.AreSnapshotsMerging.
+func (s *state) areSnapshotsMerging() bool {
 	return s.header.IsRecoveryUnmerged && !s.header.isRestoring() && s.countAbsentRecordNodes() < placement.CopyCount
 }
 
@@ -122,8 +122,8 @@ func (g *recoveryGuard) finishRecovery() {
 func (g *recoveryGuard) listAwaitedRecordNodes() (mergedCount int, awaited []string) {
 	for _, node := range g.store.getLayout().ListNodes(cluster.RoleRecord) {
 		health := g.monitor.getHealth(node.Name)
-		// A new node stores the leader's record without a merge.
-		hasNothingToMerge := health.registration != nil && (health.report.Record == nil || g.hasCurrentRecord(node.Name))
+		// A new node stores the leader's snapshot without a merge.
+		hasNothingToMerge := health.registration != nil && (health.report.Record == nil || g.hasCurrentSnapshot(node.Name))
 		if g.mergedNodes[node.Name] || hasNothingToMerge {
 			mergedCount++
 		} else if node.DownSince == 0 || g.store.header.IsRecoveryUnmerged && !node.IsDeclaredDead() {

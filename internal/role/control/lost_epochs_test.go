@@ -19,18 +19,18 @@ func (h *harness) openNextEpoch(cameraID string) (uint32, *controlclient.Error) 
 	return h.epochs.openEpoch(camera.Owner, &controlclient.OpenEpochRequest{Camera: cameraID, RequestID: 1<<40 + uint64(camera.LastEpoch)})
 }
 
-// buildRecord returns what a record node stores of the current state.
-func (h *harness) buildRecord(name string) *controlclient.Record {
-	record := &controlclient.Record{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
+// buildControlSnapshot returns what a record node stores of the current state.
+func (h *harness) buildControlSnapshot(name string) *controlclient.ControlSnapshot {
+	snapshot := &controlclient.ControlSnapshot{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
 	for _, camera := range h.store.cameras {
 		if projected := projectCamera(camera, name, cluster.RoleRecord); projected != nil {
-			record.Cameras = append(record.Cameras, projected)
+			snapshot.Cameras = append(snapshot.Cameras, projected)
 		}
 	}
-	return record
+	return snapshot
 }
 
-// electSoleLeader replaces the state as a recovery or, with restoreGeneration set in config, a restore does.
+// electSoleLeader replaces the state as a recovery or, with restoreCredentialVersion set in config, a restore does.
 func (h *harness) electSoleLeader(loaded state, config Config) {
 	time.Sleep(time.Second)
 	h.electLeader(newState())
@@ -40,7 +40,7 @@ func (h *harness) electSoleLeader(loaded state, config Config) {
 }
 
 func (h *harness) restoreBackup(backup state) {
-	h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+	h.electSoleLeader(newState(), Config{restoreCredentialVersion: 1})
 	request := buildUpload(backup)
 	request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
 	require.Nil(h.t, h.merger.recoverObjects(request, true))
@@ -64,18 +64,18 @@ func TestStaleStateNeitherReusesALostEpochNorLeavesItOpen(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		image := h.store.clone()
 		var numbers []uint32
-		var records []*controlclient.Record
+		var snapshots []*controlclient.ControlSnapshot
 		for range 3 {
 			number, err := h.openNextEpoch("0")
 			require.Nil(t, err)
 			require.NotContains(t, numbers, number)
-			numbers, records = append(numbers, number), append(records, h.buildRecord("record-0"))
+			numbers, snapshots = append(numbers, number), append(snapshots, h.buildControlSnapshot("record-0"))
 			h.electSoleLeader(image, Config{})
 			h.advanceTime(5 * time.Second)
 		}
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
-		require.True(t, h.merger.mergeRecord("record-0", records[0]))
+		require.True(t, h.merger.mergeControlSnapshot("record-0", snapshots[0]))
 		latest, _ := h.store.cameras["0"].GetLatestEpoch()
 		require.True(t, latest.Outdated)
 	})
@@ -83,18 +83,18 @@ func TestStaleStateNeitherReusesALostEpochNorLeavesItOpen(t *testing.T) {
 
 func TestSoleVoterOpensNoEpochBeforeTheRunningRecordNodesHaveMerged(t *testing.T) {
 	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
-		record := h.buildRecord("record-0")
+		snapshot := h.buildControlSnapshot("record-0")
 		for index := range 3 {
 			heartbeat := h.running[fmt.Sprint("record-", index)]
 			heartbeat.Registration.FormatVersion = cluster.FormatVersion
-			heartbeat.Report.Record = &cluster.RecordReport{StoredRevision: record.Revision}
+			heartbeat.Report.Record = &cluster.RecordReport{StoredRevision: snapshot.Revision}
 		}
 		h.electSoleLeader(h.store.state, Config{})
 		h.advanceTime(5 * time.Second)
 		for index := range 2 {
 			_, err := h.openNextEpoch("0")
 			require.ErrorIs(t, err, controlclient.ErrUnavailable)
-			h.merger.mergeRecord(fmt.Sprint("record-", index), record)
+			h.merger.mergeControlSnapshot(fmt.Sprint("record-", index), snapshot)
 		}
 		_, err := h.openNextEpoch("0")
 		require.Nil(t, err)
@@ -109,25 +109,25 @@ func TestRestoreWaitsForTheRecordNodesThatJoinedAfterTheBackup(t *testing.T) {
 			h.startNode(fmt.Sprint("record-", index), cluster.RoleRecord)
 		}
 		h.advanceTime(time.Second)
-		record := h.buildRecord("")
+		snapshot := h.buildControlSnapshot("")
 		h.restoreBackup(backup)
 		for mergedCount := range recordCount {
 			require.Equal(t, mergedCount < 7, h.store.header.Settings.AreCredentialsSuspended, "%d merged", mergedCount)
 			_, err := h.openNextEpoch("0")
 			require.Equal(t, mergedCount < 11, err.Is(controlclient.ErrUnavailable), "%d merged", mergedCount)
-			h.merger.mergeRecord(fmt.Sprint("record-", mergedCount), record)
+			h.merger.mergeControlSnapshot(fmt.Sprint("record-", mergedCount), snapshot)
 		}
 	})
 }
 
 func TestRecoveryWithoutALogSuspendsCredentials(t *testing.T) {
 	runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
-		record := h.buildRecord("")
+		snapshot := h.buildControlSnapshot("")
 		h.electSoleLeader(newState(), Config{controlGeneration: 1})
 		for index := range 2 {
 			require.True(t, h.store.header.Settings.AreCredentialsSuspended)
-			require.NotZero(t, h.store.header.getMinGeneration())
-			h.merger.mergeRecord(fmt.Sprint("record-", index), record)
+			require.NotZero(t, h.store.header.getMinCredentialVersion())
+			h.merger.mergeControlSnapshot(fmt.Sprint("record-", index), snapshot)
 		}
 		require.False(t, h.store.header.isRestoring())
 	})
@@ -153,12 +153,12 @@ func TestRecoveredStateOpensNoEpochBesideAWriterInAnUnreachableRoom(t *testing.T
 			h.electSoleLeader(image, Config{controlGeneration: 1})
 			h.advanceTime(stablePeriod)
 			_, err = h.openNextEpoch("0")
-			require.Equal(t, errRecordsUnmerged, err)
+			require.Equal(t, errSnapshotsUnmerged, err)
 
 			h.controller = newController(h.store.state, h.recovery.config, h.monitor, h.metrics, func() map[string]bool { return nil })
 			for _, member := range lost.Nodeset[1:] {
 				_, err = h.openNextEpoch("0")
-				require.Equal(t, errRecordsUnmerged, err, "a later leader waits too")
+				require.Equal(t, errSnapshotsUnmerged, err, "a later leader waits too")
 				require.True(t, slices.ContainsFunc(h.reporter.buildStatus().Warnings, func(warning controlclient.Warning) bool {
 					return warning.Code == "restore_incomplete"
 				}))
@@ -191,7 +191,7 @@ func TestSoleVoterOnAnOldDiskOpensNoEpochBesideAWriterInAnUnreachableRoom(t *tes
 
 func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T) {
 	runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
-		backup, record, heartbeats := h.store.clone(), h.buildRecord(""), maps.Clone(h.running)
+		backup, snapshot, heartbeats := h.store.clone(), h.buildControlSnapshot(""), maps.Clone(h.running)
 		others := []string{"record-2", "record-3", "record-4", "record-5", "record-6"}
 		for _, name := range others {
 			delete(h.running, name)
@@ -209,11 +209,11 @@ func TestRestoreOpensNoEpochBesideASmallNodesetInAnUnreachableRoom(t *testing.T)
 		h.advanceTime(stablePeriod)
 		for _, name := range others {
 			if !slices.Contains(lost.Nodeset, name) {
-				h.merger.mergeRecord(name, record)
+				h.merger.mergeControlSnapshot(name, snapshot)
 			}
 		}
 		_, err = h.openNextEpoch("0")
-		require.Equal(t, errRecordsUnmerged, err)
+		require.Equal(t, errSnapshotsUnmerged, err)
 
 		for _, member := range lost.Nodeset[1:] {
 			require.NotZero(t, h.store.getEpochsLostSince())

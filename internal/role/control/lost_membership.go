@@ -11,15 +11,15 @@ import (
 
 // lostMembership counts the record nodes of a lost state, from a restore or recovery until control stops waiting.
 type lostMembership struct {
-	// NodeCount is Settings.RecordNodeCount at Revision, the latest of the backup and the merged records.
+	// NodeCount is Settings.RecordNodeCount at Revision, the latest of the backup and the merged snapshots.
 	Revision  int64 `cbor:"Revision"`
 	NodeCount int   `cbor:"NodeCount"`
-	// ReturnedNodes have merged a record of the lost state.
+	// ReturnedNodes have merged a snapshot of the lost state.
 	ReturnedNodes []string `cbor:"ReturnedNodes,omitempty"`
 }
 
 // noteLostMembership takes the number of record nodes that the lost state had at revision. returnedName is the node
-// whose record has it, or empty for a backup.
+// whose snapshot has it, or empty for a backup.
 func (g *recoveryGuard) noteLostMembership(revision int64, nodeCount int, returnedName string) {
 	if !g.store.header.isRestoring() && !g.store.header.IsRecoveryUnmerged {
 		return
@@ -34,7 +34,7 @@ func (g *recoveryGuard) noteLostMembership(revision int64, nodeCount int, return
 	}
 }
 
-// countMissingRecordNodes returns how many record nodes of the lost state have not returned, run without a record of it,
+// countMissingRecordNodes returns how many record nodes of the lost state have not returned, run without a snapshot of it,
 // or been declared dead since.
 func (g *recoveryGuard) countMissingRecordNodes() int {
 	lost := g.store.header.LostMembership
@@ -50,7 +50,7 @@ func (g *recoveryGuard) countMissingRecordNodes() int {
 	}
 	for name, node := range g.store.nodes {
 		if node.Role == cluster.RoleRecord && node.JoinedAt < getRevisionTime(lost.Revision+1) && wasMember(name) &&
-			!slices.Contains(lost.ReturnedNodes, name) && (node.IsDeclaredDead() || g.hasCurrentRecord(name)) {
+			!slices.Contains(lost.ReturnedNodes, name) && (node.IsDeclaredDead() || g.hasCurrentSnapshot(name)) {
 			missingCount--
 		}
 	}
@@ -71,9 +71,9 @@ func (s *state) countAbsentRecordNodes() (count int) {
 	return count + max(unknownCount, 0)
 }
 
-// hasCurrentRecord reports whether a running record node has stored a record of this leader. It has then merged its
+// hasCurrentSnapshot reports whether a running record node has stored a snapshot of this leader. It has then merged its
 // earlier one, or had none.
-func (g *recoveryGuard) hasCurrentRecord(name string) bool {
+func (g *recoveryGuard) hasCurrentSnapshot(name string) bool {
 	report := g.monitor.getHealth(name).report.Record
 	return report != nil && report.StoredRevision >= g.store.header.Settings.LeaderRevision
 }

@@ -15,22 +15,22 @@ import (
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
-// buildRecords returns the record of each record node by name.
-func (h *harness) buildRecords() map[string]*controlclient.Record {
-	records := map[string]*controlclient.Record{}
+// buildControlSnapshots returns the record of each record node by name.
+func (h *harness) buildControlSnapshots() map[string]*controlclient.ControlSnapshot {
+	snapshots := map[string]*controlclient.ControlSnapshot{}
 	for _, node := range h.store.getLayout().ListNodes(cluster.RoleRecord) {
-		records[node.Name] = h.buildRecord(node.Name)
+		snapshots[node.Name] = h.buildControlSnapshot(node.Name)
 	}
-	return records
+	return snapshots
 }
 
 // stopAndMerge stops the missing nodes, and merges the records of the others.
-func (h *harness) stopAndMerge(records map[string]*controlclient.Record, missing []string) {
-	for name, record := range records {
+func (h *harness) stopAndMerge(snapshots map[string]*controlclient.ControlSnapshot, missing []string) {
+	for name, snapshot := range snapshots {
 		if slices.Contains(missing, name) {
 			delete(h.running, name)
 		} else {
-			h.merger.mergeRecord(name, record)
+			h.merger.mergeControlSnapshot(name, snapshot)
 		}
 	}
 }
@@ -58,12 +58,12 @@ func TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections(t *te
 			runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
 				image := h.store.clone()
 				lost := h.addImport()
-				records := h.buildRecords()
+				snapshots := h.buildControlSnapshots()
 				loseState(h, image)
-				h.stopAndMerge(records, lost.Nodeset)
+				h.stopAndMerge(snapshots, lost.Nodeset)
 				h.advanceTime(stablePeriod)
 				_, err := h.openNextEpoch("0")
-				require.Equal(t, errRecordsUnmerged, err)
+				require.Equal(t, errSnapshotsUnmerged, err)
 				require.NotZero(t, h.store.getEpochsLostSince())
 				require.LessOrEqual(t, h.store.getEpochsLostSince(), lost.Seal.Start)
 
@@ -71,7 +71,7 @@ func TestLostImportOnMissingNodesIsUnavailableAndReturnsAfterManyElections(t *te
 					_, _ = h.store.takeEntries()
 					h.electSoleLeader(h.store.state, h.recovery.config)
 				}
-				h.merger.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
+				h.merger.mergeControlSnapshot(lost.Nodeset[0], snapshots[lost.Nodeset[0]])
 				returned, _ := h.store.cameras["0"].GetEpoch(lost.Number)
 				require.Equal(t, lost, returned)
 			})
@@ -85,23 +85,23 @@ func TestGatewayViewShowsTheMergeThatReturnsAnOldImport(t *testing.T) {
 			runHarness(t, 1, 7, 1, func(t *testing.T, h *harness) {
 				image := h.store.clone()
 				lost := h.addImport()
-				records := h.buildRecords()
+				snapshots := h.buildControlSnapshots()
 				getSettings := func() cluster.Settings {
 					return newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{}).
 						buildUpdate(&h.store.state, h.store.getLayout().Topology, nil).Settings
 				}
 				loseState(h, image)
-				for name, record := range records {
+				for name, snapshot := range snapshots {
 					if !slices.Contains(lost.Nodeset, name) {
-						h.merger.mergeRecord(name, record)
+						h.merger.mergeControlSnapshot(name, snapshot)
 					}
 				}
 				settings := getSettings()
-				require.True(t, settings.AreRecordsMerging || settings.EpochsLostSince == 1)
+				require.True(t, settings.AreSnapshotsMerging || settings.EpochsLostSince == 1)
 
-				h.merger.mergeRecord(lost.Nodeset[0], records[lost.Nodeset[0]])
+				h.merger.mergeControlSnapshot(lost.Nodeset[0], snapshots[lost.Nodeset[0]])
 				require.False(t, h.recovery.mayLackEpochs())
-				require.False(t, getSettings().AreRecordsMerging)
+				require.False(t, getSettings().AreSnapshotsMerging)
 			})
 		})
 	}
@@ -114,13 +114,13 @@ func TestRecoveryWaitsForTheRecordNodesThatOnlyTheLostStateKnew(t *testing.T) {
 			h.startNode(name, cluster.RoleRecord)
 		}
 		h.advanceTime(time.Second)
-		records := h.buildRecords()
+		snapshots := h.buildControlSnapshots()
 		stateLosses["recovery"](h, image)
-		h.stopAndMerge(records, added)
+		h.stopAndMerge(snapshots, added)
 		_, err := h.openNextEpoch("0")
-		require.Equal(t, errRecordsUnmerged, err)
+		require.Equal(t, errSnapshotsUnmerged, err)
 		require.Equal(t, clock.Time(1), h.store.getEpochsLostSince())
-		for _, resolve := range []func(){h.recovery.finishRestore, func() { h.merger.mergeRecord(added[0], records[added[0]]) }} {
+		for _, resolve := range []func(){h.recovery.finishRestore, func() { h.merger.mergeControlSnapshot(added[0], snapshots[added[0]]) }} {
 			waiting, mergedNodes := h.store.clone(), maps.Clone(h.recovery.mergedNodes)
 			resolve()
 			require.False(t, h.recovery.mayLackEpochs())
@@ -135,9 +135,9 @@ func TestRestoreWaitsForNoRecordNodeThatWasRemovedOrEmptied(t *testing.T) {
 		for _, name := range []string{"record-7", "record-8"} {
 			h.changeNodeState(name, cluster.NodeDecommissioning)
 		}
-		records := h.buildRecords()
+		snapshots := h.buildControlSnapshots()
 		h.restoreBackup(backup)
-		h.stopAndMerge(records, []string{"record-5", "record-6", "record-7", "record-8"})
+		h.stopAndMerge(snapshots, []string{"record-5", "record-6", "record-7", "record-8"})
 		require.True(t, h.recovery.mayLackEpochs())
 		h.startNode("record-5", cluster.RoleRecord).Report.Record = &cluster.RecordReport{StoredRevision: h.store.header.Revision}
 		h.advanceTime(time.Second)
@@ -152,8 +152,8 @@ func TestLostOpenEpochReturnsAfterItsPredecessorWasPruned(t *testing.T) {
 		predecessorEnd := h.clock.Now().Add(time.Second)
 		h.advanceTime(time.Minute)
 		h.store.markChanged(headerKey)
-		record := h.buildRecord("record-0")
-		record.Cameras[0].Epochs = record.Cameras[0].Epochs[1:]
+		snapshot := h.buildControlSnapshot("record-0")
+		snapshot.Cameras[0].Epochs = snapshot.Cameras[0].Epochs[1:]
 		h.restoreBackup(backup)
 		h.recovery.finishRestore()
 		_, err := h.openNextEpoch("0")
@@ -161,7 +161,7 @@ func TestLostOpenEpochReturnsAfterItsPredecessorWasPruned(t *testing.T) {
 		camera := *h.store.cameras["0"]
 		camera.Epochs, camera.ExpiredBefore = camera.Epochs[1:], predecessorEnd
 		h.store.storeCamera(camera)
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		_, isFound := h.store.cameras["0"].GetEpoch(number)
 		require.True(t, isFound)
 	})
@@ -174,9 +174,9 @@ func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testin
 		h.access.setAccessKey(secret)
 		token := &controlclient.Document{Kind: "token", Key: "a", Value: []byte("1"), Revision: controlclient.AnyRevision}
 		require.Nil(t, h.administer(controlclient.Request{PutDocument: token}).Err)
-		backup, records := h.store.clone(), h.buildRecords()
-		for _, record := range records {
-			record.AccessCopies = buildUpload(h.store.state).Documents
+		backup, snapshots := h.store.clone(), h.buildControlSnapshots()
+		for _, snapshot := range snapshots {
+			snapshot.AccessCopies = buildUpload(h.store.state).Documents
 		}
 		for index := range 2 {
 			delete(h.running, fmt.Sprint("record-", index))
@@ -185,7 +185,7 @@ func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testin
 		h.advanceTime(stablePeriod)
 		h.changeNodeState("record-0", cluster.NodeDecommissioning)
 		require.Nil(t, h.administer(controlclient.Request{DeleteDocument: token}).Err)
-		newerRecord := h.buildRecord("record-3")
+		newerRecord := h.buildControlSnapshot("record-3")
 		newerRecord.AccessCopies = buildUpload(h.store.state).Documents
 		isTokenAccepted := func() bool { // as a gateway decides
 			_, exists := h.store.documents[getDocumentID(token)]
@@ -195,9 +195,9 @@ func TestRestoreCountsNoNodeThatWasRemovedWhileMostRecordNodesWereDown(t *testin
 		h.restoreBackup(backup)
 		h.access.setAccessKey(secret)
 		require.False(t, isTokenAccepted())
-		h.stopAndMerge(records, []string{"record-2"})
+		h.stopAndMerge(snapshots, []string{"record-2"})
 		knownbug.ExpectFailure(t, "restore-from-stale-majority", func(t knownbug.T) { require.False(t, isTokenAccepted()) })
-		h.merger.mergeRecord("record-3", newerRecord)
+		h.merger.mergeControlSnapshot("record-3", newerRecord)
 		require.NotContains(t, h.store.documents, getDocumentID(token))
 	})
 }

@@ -30,13 +30,13 @@ func TestRestoreKeepsARevocationByALeaderOfTheFirstRelease(t *testing.T) {
 			require.NotContains(t, h.store.documents, getDocumentID(token))
 			h.access.setAccessKey(secret)
 			h.advanceTime(time.Second)
-			record := h.buildRecord("record-0")
-			record.AccessCopies = buildUpload(h.store.state).Documents
+			snapshot := h.buildControlSnapshot("record-0")
+			snapshot.AccessCopies = buildUpload(h.store.state).Documents
 
 			h.restoreBackup(backup)
 			h.access.setAccessKey(secret)
 			require.Contains(t, h.store.documents, getDocumentID(token))
-			h.merger.mergeRecord("record-0", record)
+			h.merger.mergeControlSnapshot("record-0", snapshot)
 			require.NotContains(t, h.store.documents, getDocumentID(token))
 		})
 	}
@@ -85,19 +85,19 @@ func TestRestoreKeepsEveryAccessChangeOfALeaderOfTheFirstRelease(t *testing.T) {
 				h.electLeader(h.store.state)
 				h.access.setAccessKey(secret)
 				h.advanceTime(5 * time.Second)
-				record := h.buildRecord("record-0")
-				record.AccessCopies = buildUpload(h.store.state).Documents
+				snapshot := h.buildControlSnapshot("record-0")
+				snapshot.AccessCopies = buildUpload(h.store.state).Documents
 
-				h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+				h.electSoleLeader(newState(), Config{restoreCredentialVersion: 1})
 				h.access.setAccessKey(secret)
 				h.advanceTime(5 * time.Second)
 				if isBackupLast {
-					h.merger.mergeRecord("record-0", record)
+					h.merger.mergeControlSnapshot("record-0", snapshot)
 				}
 				backup.FromBackup = true
 				require.Nil(t, h.merger.recoverObjects(backup, true))
 				if !isBackupLast {
-					h.merger.mergeRecord("record-0", record)
+					h.merger.mergeControlSnapshot("record-0", snapshot)
 				}
 				require.Equal(t, expected, h.listOriginals())
 			})
@@ -110,14 +110,14 @@ func TestRestoreOfAClusterOfTheFirstReleaseKeepsTheUsersOfItsBackupAndViews(t *t
 		h.setUncopiedDocument("user", "before the backup", "admin")
 		backup := h.store.clone()
 		h.setUncopiedDocument("user", "after the backup", "admin")
-		view, expected, record := h.store.clone(), h.listOriginals(), h.buildRecord("record-0")
+		view, expected, snapshot := h.store.clone(), h.listOriginals(), h.buildControlSnapshot("record-0")
 		h.restoreBackup(backup)
 		h.access.setAccessKey([]byte("secret"))
 		h.recovery.finishRestore()
 		h.advanceTime(5 * time.Second)
 		require.NotZero(t, h.access.getAccessBaselineRevision())
 		h.uploadView(view)
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		require.Equal(t, expected, h.listOriginals())
 	})
 }

@@ -140,9 +140,9 @@ func TestBothLostControlNodesCanBeDecommissionedAfterARecovery(t *testing.T) {
 
 func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 	t.Parallel()
-	testRecoveryFromViews(t, func(c *testCluster, record controlclient.Record) {
+	testRecoveryFromViews(t, func(c *testCluster, snapshot controlclient.ControlSnapshot) {
 		for _, name := range []string{"record-0", "record-1"} { // as the record role does
-			waitUntil(t, name+" has merged", func() bool { return c.clients[name].MergeRecord(t.Context(), record) == nil })
+			waitUntil(t, name+" has merged", func() bool { return c.clients[name].MergeControlSnapshot(t.Context(), snapshot) == nil })
 		}
 	})
 }
@@ -150,10 +150,10 @@ func TestSurvivorWithoutALogRecoversTheStateFromViews(t *testing.T) {
 // No record node contributes anything, so the admin must accept the credentials.
 func TestSurvivorWithoutALogRecoversTheStateFromViewsAlone(t *testing.T) {
 	t.Parallel()
-	testRecoveryFromViews(t, func(c *testCluster, _ controlclient.Record) {
+	testRecoveryFromViews(t, func(c *testCluster, _ controlclient.ControlSnapshot) {
 		request := controlclient.Request{
 			AcceptCredentials: true, Forwarded: true, Caller: controlclient.AdministratorName, CallerRole: cluster.RoleGateway,
-			CallerGeneration: math.MaxInt64,
+			CallerCredentialVersion: math.MaxInt64,
 		}
 		waitUntil(t, "the credentials are accepted", func() bool {
 			response, err := controlclient.ExecuteMethod.Call(t.Context(), c.Nodes[0].Env.Client, c.Nodes[0].Address, request)
@@ -162,18 +162,18 @@ func TestSurvivorWithoutALogRecoversTheStateFromViewsAlone(t *testing.T) {
 	})
 }
 
-func testRecoveryFromViews(t *testing.T, endSuspension func(*testCluster, controlclient.Record)) {
+func testRecoveryFromViews(t *testing.T, endSuspension func(*testCluster, controlclient.ControlSnapshot)) {
 	c := startCluster(t, 3, 1, 2)
 	c.putCameras(2)
 	require.NoError(t, c.Admin.SyncView(t.Context()))
 	for _, control := range c.Nodes {
 		control.Stop()
 	}
-	survivor, record := c.Nodes[0], c.clients["record-1"].GetRecord()
+	survivor, snapshot := c.Nodes[0], c.clients["record-1"].GetControlSnapshot()
 	survivor.DataDir = t.TempDir()
 	survivor.Start(t)
 	waitUntilRecovered(t, survivor)
-	endSuspension(c, record)
+	endSuspension(c, snapshot)
 	waitUntil(t, "the cameras are recovered", func() bool {
 		status, err := c.Admin.GetStatus(t.Context())
 		return err == nil && status.CameraCount == 2

@@ -135,7 +135,7 @@ func (m *stateMerger) recoverNode(recovered cluster.Node) {
 	if !exists || stored.Revision < recovered.Revision {
 		merged = recovered
 	}
-	merged.IsAbsentSinceRestore = stored.IsAbsentSinceRestore || !exists && m.store.header.Restore.Generation != 0
+	merged.IsAbsentSinceRestore = stored.IsAbsentSinceRestore || !exists && m.store.header.Restore.CredentialVersion != 0
 	if exists {
 		newer := stored
 		// The end of a decommission has the StateRevision of its start.

@@ -101,10 +101,10 @@ func TestRecordNodesReturnALostRemovalAndRetention(t *testing.T) {
 		require.Nil(t, h.admission.removeCamera("0"))
 		require.Nil(t, h.admission.removeCamera("1"))
 		require.Nil(t, h.retention.setRetention(time.Hour, true))
-		record := h.buildRecord("record-0")
+		snapshot := h.buildControlSnapshot("record-0")
 		h.restoreBackup(backup)
 		h.putCamera("1", cluster.CameraSpec{BitrateMbps: 5})
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		assert.NotZero(t, h.store.cameras["0"].RemovedAt)
 		assert.Equal(t, backup.cameras["0"].Spec, h.store.cameras["0"].Spec)
 		assert.Zero(t, h.store.cameras["1"].RemovedAt, "it was declared again later")
@@ -125,16 +125,16 @@ func TestBackupDoesNotOutrankAChangeWhoseDeclaredRevisionWasDropped(t *testing.T
 
 func TestRevisionsOfASupersededLeaderThatContinuedAreAnotherHistory(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		record, sharedRevision := h.buildRecord("record-0"), h.store.header.Revision
+		snapshot, sharedRevision := h.buildControlSnapshot("record-0"), h.store.header.Revision
 		h.electSoleLeader(h.store.state, Config{})
 		h.advanceTime(time.Second)
 		h.setOutput("later", "1")
-		record.Revision = h.store.header.Revision
-		_, isLost := h.merger.findLostRange(record)
+		snapshot.Revision = h.store.header.Revision
+		_, isLost := h.merger.findLostRange(snapshot)
 		assert.True(t, isLost)
-		for revision, expectedCount := range map[int64]int{sharedRevision: 0, record.Revision: 1} {
+		for revision, expectedCount := range map[int64]int{sharedRevision: 0, snapshot.Revision: 1} {
 			watcher := newWatcher("gateway", cluster.RoleGateway,
-				controlclient.WatchRequest{Revision: revision, LeaderRevision: record.Settings.LeaderRevision})
+				controlclient.WatchRequest{Revision: revision, LeaderRevision: snapshot.Settings.LeaderRevision})
 			assert.Len(t, watcher.buildUpdate(&h.store.state, h.store.getLayout().Topology, nil).Cameras, expectedCount)
 		}
 	})
@@ -199,7 +199,7 @@ func TestHoldOfAForgottenCameraDoesNotReturn(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 		request := &controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{ID: "hold", Interval: clock.Interval{End: 1}}}
 		require.Nil(t, h.administer(controlclient.Request{PutHold: request}).Err)
-		backup, staleRecord := h.store.clone(), h.buildRecord("record-0")
+		backup, staleRecord := h.store.clone(), h.buildControlSnapshot("record-0")
 		require.Nil(t, h.holds.releaseHold(request))
 		require.Nil(t, h.admission.removeCamera("0"))
 		h.access.setAccessKey([]byte("secret"))
@@ -207,16 +207,16 @@ func TestHoldOfAForgottenCameraDoesNotReturn(t *testing.T) {
 		time.Sleep(2 * minEpochLifetime)
 		h.auditor.deleteRemovedCameras()
 		h.advanceTime(time.Second)
-		record := h.buildRecord("record-0")
-		record.AccessCopies = buildUpload(h.store.state).Documents
+		snapshot := h.buildControlSnapshot("record-0")
+		snapshot.AccessCopies = buildUpload(h.store.state).Documents
 		h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
-		h.merger.mergeRecord("record-0", staleRecord)
+		h.merger.mergeControlSnapshot("record-0", staleRecord)
 		require.Empty(t, h.store.cameras["0"].Holds)
 		view := h.store.clone()
 
 		h.restoreBackup(backup)
 		h.access.setAccessKey([]byte("secret"))
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		require.Empty(t, h.store.cameras["0"].Holds)
 		require.NotZero(t, h.store.cameras["0"].RemovedAt)
 		h.uploadView(view)
@@ -226,14 +226,14 @@ func TestHoldOfAForgottenCameraDoesNotReturn(t *testing.T) {
 
 func TestRestoreWithASlowClockRequestsTheViews(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		record := h.buildRecord("record-0")
+		snapshot := h.buildControlSnapshot("record-0")
 		h.restoreBackup(h.store.clone())
 		h.running["record-0"].WallClockOffset = time.Minute
 		h.advanceTime(time.Second)
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		h.store.header.Settings.Generation = 1
 		watcher := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{
-			Revision: record.Revision + time.Minute.Microseconds(), LeaderRevision: record.Settings.LeaderRevision,
+			Revision: snapshot.Revision + time.Minute.Microseconds(), LeaderRevision: snapshot.Settings.LeaderRevision,
 		})
 		require.Equal(t, &controlclient.ViewUpdate{NeedsRecovery: true}, watcher.buildUpdate(&h.store.state, nil, nil))
 	})
@@ -241,11 +241,11 @@ func TestRestoreWithASlowClockRequestsTheViews(t *testing.T) {
 
 func TestRestoreMayBeATrialUntilARecordNodeReturns(t *testing.T) {
 	runHarness(t, 1, 2, 0, func(t *testing.T, h *harness) {
-		record := h.buildRecord("record-0")
+		snapshot := h.buildControlSnapshot("record-0")
 		h.restoreBackup(h.store.clone())
 		h.recovery.finishRestore()
 		require.True(t, h.store.header.Settings.MayBeTrialRestore)
-		h.merger.mergeRecord("record-0", record)
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		require.False(t, h.store.header.Settings.MayBeTrialRestore)
 	})
 }

@@ -21,8 +21,8 @@ type replica struct {
 	member      *consensus.Member
 	revocations *rpc.Revocations
 	stopped     <-chan struct{}
-	// minGeneration is header.getMinGeneration. Heartbeats read it, and must not wait for mutex.
-	minGeneration atomic.Int64
+	// minCredentialVersion is header.getMinCredentialVersion. Heartbeats read it, and must not wait for mutex.
+	minCredentialVersion atomic.Int64
 	// recordSnapshotMutex serializes the whole snapshots of record nodes, each of which may read most epochs, so that they
 	// do not delay a capture failover.
 	recordSnapshotMutex sync.Mutex
@@ -147,7 +147,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 		}
 	}
 	if r.state.header.Revision != 0 {
-		r.minGeneration.Store(int64(r.state.header.getMinGeneration()))
+		r.minCredentialVersion.Store(int64(r.state.header.getMinCredentialVersion()))
 	}
 	if len(changedNodes) > 0 {
 		published.nodes = maps.Clone(r.state.nodes)

@@ -19,9 +19,9 @@ func (c *controller) executeRequest(request *controlclient.Request) controlclien
 	case request.StoredRevision != 0 && role == cluster.RoleRecord:
 		c.holds.storedRevisions[request.Caller] = request.StoredRevision
 		c.holds.confirmHolds()
-	case request.MergeRecord != nil && role == cluster.RoleRecord:
-		if response.Err = checkRecoveredVersion(request.MergeRecord.Settings.ClusterVersion); response.Err == nil {
-			response.IsMerged = c.merger.mergeRecord(request.Caller, request.MergeRecord)
+	case request.MergeControlSnapshot != nil && role == cluster.RoleRecord:
+		if response.Err = checkRecoveredVersion(request.MergeControlSnapshot.Settings.ClusterVersion); response.Err == nil {
+			response.IsMerged = c.merger.mergeControlSnapshot(request.Caller, request.MergeControlSnapshot)
 		}
 	case request.Recover != nil && (isAdministrator || role == cluster.RoleCapture):
 		if response.Err = c.stage.completeRequest(request.Recover); response.Err == nil {

@@ -21,14 +21,14 @@ import (
 
 // restoreState is the committed progress of a restore. It is zero unless the state has replaced a lost one.
 type restoreState struct {
-	// Generation is at most that of each certificate and join token that was issued by or after the restore.
-	Generation pki.Generation `cbor:"Generation"`
+	// CredentialVersion is at most that of each certificate and join token that was issued by or after the restore.
+	CredentialVersion pki.CredentialVersion `cbor:"Generation"`
 	// RequiredCount is the result of countMergedNodes that ends the suspension. It is zero until the backup is merged.
 	RequiredCount int      `cbor:"RequiredCount,omitempty"`
 	MergedNodes   []string `cbor:"MergedNodes,omitempty"`
 	// AcceptedRevision is when the suspension ended.
 	AcceptedRevision int64 `cbor:"AcceptedRevision,omitempty"`
-	// RecordNodeCount is the highest that the backup or a record has. It returns to zero once the state has every
+	// RecordNodeCount is the highest that the backup or a snapshot has. It returns to zero once the state has every
 	// lost epoch; see lostMembership.
 	RecordNodeCount int `cbor:"RecordNodeCount,omitempty"`
 	// HasNoBackup marks a quorum recovery without a log.
@@ -40,8 +40,8 @@ type restoreState struct {
 var errCertificateSuspended = controlclient.ErrUnavailable.WithMessage("the cluster was restored from a backup, and " +
 	"refuses earlier certificates until most record machines have returned their revocations")
 
-// readRestoreGeneration returns zero unless `faircam restore` has installed the node.
-func readRestoreGeneration(dataDirectory string) (pki.Generation, error) {
+// readRestoreCredentialVersion returns zero unless `faircam restore` has installed the node.
+func readRestoreCredentialVersion(dataDirectory string) (pki.CredentialVersion, error) {
 	path := filepath.Join(dataDirectory, controlclient.RestoreFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -49,18 +49,18 @@ func readRestoreGeneration(dataDirectory string) (pki.Generation, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	generation := pki.ParseGeneration(string(content))
-	if generation <= 0 {
+	credentialVersion := pki.ParseCredentialVersion(string(content))
+	if credentialVersion <= 0 {
 		return 0, fmt.Errorf("%s contains %.40q, expected a positive integer: repeat `faircam restore` with --merge", path,
 			content)
 	}
-	return generation, nil
+	return credentialVersion, nil
 }
 
-// getMinGeneration returns the generation below which certificates are suspended.
-func (h *header) getMinGeneration() pki.Generation {
+// getMinCredentialVersion returns the credential version below which certificates are suspended.
+func (h *header) getMinCredentialVersion() pki.CredentialVersion {
 	if h.Settings.AreCredentialsSuspended {
-		return h.Restore.Generation
+		return h.Restore.CredentialVersion
 	}
 	return 0
 }
@@ -72,32 +72,32 @@ func (h *header) isRestoring() bool {
 
 // isSuspended reports whether a certificate may have been revoked in the lost state. A control node has the key that
 // signs certificates, so refusing it would protect nothing.
-func (s *server) isSuspended(role cluster.Role, generation pki.Generation) bool {
+func (s *server) isSuspended(role cluster.Role, credentialVersion pki.CredentialVersion) bool {
 	replica := s.replica.Load()
-	return role != cluster.RoleControl && (replica == nil || int64(generation) < replica.minGeneration.Load())
+	return role != cluster.RoleControl && (replica == nil || int64(credentialVersion) < replica.minCredentialVersion.Load())
 }
 
-// restrictRequest reduces the request of a suspended record node to the operations that merge its record.
+// restrictRequest reduces the request of a suspended record node to the operations that merge its snapshot.
 func (s *server) restrictRequest(request *controlclient.Request) *controlclient.Error {
-	if !s.isSuspended(request.CallerRole, request.CallerGeneration) {
+	if !s.isSuspended(request.CallerRole, request.CallerCredentialVersion) {
 		return nil
 	}
-	if request.CallerRole != cluster.RoleRecord || request.MergeRecord == nil && !request.FetchRevision {
+	if request.CallerRole != cluster.RoleRecord || request.MergeControlSnapshot == nil && !request.FetchRevision {
 		return errCertificateSuspended
 	}
 	*request = controlclient.Request{
-		Caller: request.Caller, CallerRole: request.CallerRole, MergeRecord: request.MergeRecord,
+		Caller: request.Caller, CallerRole: request.CallerRole, MergeControlSnapshot: request.MergeControlSnapshot,
 		FetchRevision: request.FetchRevision,
 	}
 	return nil
 }
 
-// suspendCredentials is part of the first transaction of a new state. generation is zero without a backup.
-func (g *recoveryGuard) suspendCredentials(generation pki.Generation) {
-	g.store.header.Restore, g.store.header.Settings.AreCredentialsSuspended = restoreState{Generation: generation}, true
-	g.store.header.Settings.MayBeTrialRestore = generation != 0
-	if generation == 0 {
-		g.store.header.Restore = restoreState{Generation: pki.NewGeneration(g.clock.Now().Std()), HasNoBackup: true}
+// suspendCredentials is part of the first transaction of a new state. credentialVersion is zero without a backup.
+func (g *recoveryGuard) suspendCredentials(credentialVersion pki.CredentialVersion) {
+	g.store.header.Restore, g.store.header.Settings.AreCredentialsSuspended = restoreState{CredentialVersion: credentialVersion}, true
+	g.store.header.Settings.MayBeTrialRestore = credentialVersion != 0
+	if credentialVersion == 0 {
+		g.store.header.Restore = restoreState{CredentialVersion: pki.NewCredentialVersion(g.clock.Now().Std()), HasNoBackup: true}
 	}
 }
 
@@ -122,7 +122,7 @@ func countRecordNodes(nodes iter.Seq[cluster.Node]) (count int) {
 	return count
 }
 
-// addMergedNode counts a record node whose record of the lost state is completely merged.
+// addMergedNode counts a record node whose snapshot of the lost state is completely merged.
 func (g *recoveryGuard) addMergedNode(name string, recordNodeCount int) {
 	restore := &g.store.header.Restore
 	if !g.store.header.isRestoring() || slices.Contains(restore.MergedNodes, name) {
@@ -137,8 +137,8 @@ func (g *recoveryGuard) addMergedNode(name string, recordNodeCount int) {
 	g.evaluateSuspension()
 }
 
-// noteLostRecord takes from a record node of the lost state that the restore is no trial, and what time it is.
-func (g *recoveryGuard) noteLostRecord(name string) {
+// noteLostSnapshot takes from a record node of the lost state that the restore is no trial, and what time it is.
+func (g *recoveryGuard) noteLostSnapshot(name string) {
 	if g.store.header.Settings.MayBeTrialRestore {
 		g.store.markChanged(headerKey)
 		g.store.header.Settings.MayBeTrialRestore = false

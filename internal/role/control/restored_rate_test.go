@@ -26,20 +26,20 @@ type storingNode struct {
 	follower *retention.Follower
 }
 
-// GetRecord implements retention.Control.
-func (n *storingNode) GetRecord() controlclient.Record {
+// GetControlSnapshot implements retention.Control.
+func (n *storingNode) GetControlSnapshot() controlclient.ControlSnapshot {
 	index := cameraIndex{}
 	for _, camera := range n.harness.store.cameras {
 		index.replaceCamera(nil, camera)
 	}
 	update := newWatcher("record-0", cluster.RoleRecord, controlclient.WatchRequest{}).
 		buildUpdate(&n.harness.store.state, n.harness.store.getLayout().Topology, index)
-	return controlclient.Record{Revision: update.Revision, Settings: update.Settings, Cameras: update.Cameras}
+	return controlclient.ControlSnapshot{Revision: update.Revision, Settings: update.Settings, Cameras: update.Cameras}
 }
 
-// MergeRecord implements retention.Control.
-func (n *storingNode) MergeRecord(_ context.Context, record controlclient.Record) error {
-	n.merger.mergeRecord("record-0", &record)
+// MergeControlSnapshot implements retention.Control.
+func (n *storingNode) MergeControlSnapshot(_ context.Context, snapshot controlclient.ControlSnapshot) error {
+	n.merger.mergeControlSnapshot("record-0", &snapshot)
 	return nil
 }
 
@@ -79,7 +79,7 @@ func (n *storingNode) fillDisk(epoch uint32) {
 var leaderChanges = map[string]func(h *harness, backup state){
 	"restore": func(h *harness, backup state) {
 		generation := time.Now().UnixMicro()
-		h.electSoleLeader(newState(), Config{restoreGeneration: pki.Generation(generation), controlGeneration: generation})
+		h.electSoleLeader(newState(), Config{restoreCredentialVersion: pki.CredentialVersion(generation), controlGeneration: generation})
 		request := buildUpload(backup)
 		request.FromBackup, request.Retention = true, &backup.header.Settings.Retention
 		require.Nil(h.t, h.merger.recoverObjects(request, true))
@@ -113,10 +113,10 @@ func TestVideoOfARateThatControlLostIsNotExcess(t *testing.T) {
 					n.store.SetPolicyStale(!isRestarted && name != "election")
 					n.fillDisk(epoch)
 					n.store.SetPolicyStale(false)
-					partnerRecord := h.buildRecord("record-1")
+					partnerSnapshot := h.buildControlSnapshot("record-1")
 
 					replaceLeader(h, backup)
-					h.merger.mergeRecord("record-1", partnerRecord)
+					h.merger.mergeControlSnapshot("record-1", partnerSnapshot)
 					n.updateView()
 					h.advanceTime(time.Second)
 					if isRestarted {
@@ -147,9 +147,9 @@ func TestVideoFromAfterControlLostItsStateIsExcess(t *testing.T) {
 				backup, epoch := h.store.clone(), h.store.cameras["0"].LastEpoch
 				h.putCamera("1", cluster.CameraSpec{BitrateMbps: 0.5})
 				n.updateView()
-				partnerRecord := h.buildRecord("record-1")
+				partnerSnapshot := h.buildControlSnapshot("record-1")
 				replaceLeader(h, backup)
-				h.merger.mergeRecord("record-1", partnerRecord)
+				h.merger.mergeControlSnapshot("record-1", partnerSnapshot)
 				n.updateView()
 
 				n.fillDisk(epoch)

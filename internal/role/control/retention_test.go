@@ -220,14 +220,14 @@ func TestRolledBackStateDoesNotExpireVideoUnderItsOldRetention(t *testing.T) {
 		image := h.store.clone()
 		require.Nil(t, h.retention.setRetention(time.Hour, false))
 		h.advanceTime(5 * time.Minute)
-		record := &controlclient.Record{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
+		snapshot := &controlclient.ControlSnapshot{Revision: h.store.header.Revision, Settings: h.store.header.Settings}
 
 		h.electLeader(image)
 		h.advanceTime(10 * time.Second)
-		require.Greater(t, h.store.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
-		require.True(t, h.merger.mergeRecord("record-0", record))
+		require.Greater(t, h.store.header.Settings.ExpiryTime, snapshot.Settings.ExpiryTime)
+		require.True(t, h.merger.mergeControlSnapshot("record-0", snapshot))
 		h.advanceTime(time.Minute)
-		require.Equal(t, record.Settings.ExpiryTime, h.store.header.Settings.ExpiryTime)
+		require.Equal(t, snapshot.Settings.ExpiryTime, h.store.header.Settings.ExpiryTime)
 		require.ErrorIs(t, h.retention.setRetention(time.Minute, false), controlclient.ErrConflict)
 	})
 }

@@ -40,7 +40,7 @@ type simulatedNode struct {
 	store    *volume.Store // nil while the node is down
 	follower *retention.Follower
 	// view is on the system disk, and systemImage is an old copy of it.
-	view, systemImage           controlclient.Record
+	view, systemImage           controlclient.ControlSnapshot
 	incarnation                 int
 	downUntil, partitionedUntil int
 	isRemoved                   bool
@@ -98,23 +98,23 @@ func (n *simulatedNode) cutPower() {
 	}
 }
 
-// GetRecord implements retention.Control.
-func (n *simulatedNode) GetRecord() controlclient.Record { return n.view }
+// GetControlSnapshot implements retention.Control.
+func (n *simulatedNode) GetControlSnapshot() controlclient.ControlSnapshot { return n.view }
 
-// MergeRecord implements retention.Control.
-func (n *simulatedNode) MergeRecord(_ context.Context, record controlclient.Record) error {
+// MergeControlSnapshot implements retention.Control.
+func (n *simulatedNode) MergeControlSnapshot(_ context.Context, snapshot controlclient.ControlSnapshot) error {
 	if !n.isConnected() {
 		return controlclient.ErrUnavailable
 	}
 	if n.mutation != withoutMerge {
-		n.execute(controlclient.Request{Caller: n.name, CallerRole: cluster.RoleRecord, MergeRecord: &record})
+		n.execute(controlclient.Request{Caller: n.name, CallerRole: cluster.RoleRecord, MergeControlSnapshot: &snapshot})
 	}
 	n.receiveView()
 	return nil
 }
 
 func (n *simulatedNode) receiveView() {
-	n.view = controlclient.Record{Revision: n.etcd.header.Revision, Settings: n.etcd.header.Settings}
+	n.view = controlclient.ControlSnapshot{Revision: n.etcd.header.Revision, Settings: n.etcd.header.Settings}
 	for _, id := range simulatedCameraIDs {
 		if projected := projectCamera(n.etcd.cameras[id], n.name, cluster.RoleRecord); projected != nil {
 			n.view.Cameras = append(n.view.Cameras, projected)

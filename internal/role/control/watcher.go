@@ -87,10 +87,10 @@ func (w *watcher) takeChanges(current *state, index cameraIndex) (changes viewCh
 		Snapshot: !w.hasSnapshot, Revision: current.header.Revision,
 		Settings: projectSettings(current.header.Settings, w.role),
 	}
-	update.Settings.MinGeneration = int64(current.header.getMinGeneration())
+	update.Settings.MinCredentialVersion = int64(current.header.getMinCredentialVersion())
 	if w.role == cluster.RoleGateway {
 		update.Settings.EpochsLostSince = current.getEpochsLostSince()
-		update.Settings.AreRecordsMerging = current.areRecordsMerging()
+		update.Settings.AreSnapshotsMerging = current.areSnapshotsMerging()
 	}
 	changes = viewChanges{update: update, hasChangedKeys: len(w.changedKeys) > 0}
 	if len(w.changedNodes) <= maxListedNodeChanges {

@@ -226,9 +226,9 @@ func TestSoleGatewayThatIsCutOffOmitsNoNewLoss(t *testing.T) {
 
 	interval := clock.Interval{Start: camera.AdmittedAt, End: camera.AdmittedAt + 1}
 	camera.Losses = []cluster.Loss{{Interval: interval, Cause: cluster.CauseDataLost}}
-	record := recorder.GetRecord() // A record from a lost revision returns its losses to the state.
-	record.Revision, record.Cameras = record.Revision+1e9, []*cluster.Camera{&camera}
-	require.NoError(t, recorder.MergeRecord(t.Context(), record))
+	snapshot := recorder.GetControlSnapshot() // A record from a lost revision returns its losses to the state.
+	snapshot.Revision, snapshot.Cameras = snapshot.Revision+1e9, []*cluster.Camera{&camera}
+	require.NoError(t, recorder.MergeControlSnapshot(t.Context(), snapshot))
 	require.Equal(t, http.StatusServiceUnavailable, f.get("/losses").status)
 }
 

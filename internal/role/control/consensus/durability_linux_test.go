@@ -21,7 +21,7 @@ func TestRecoveryFilesSurviveAPowerFailure(t *testing.T) {
 	for _, action := range []func() error{
 		func() error { return PermitBootstrap(directory) },
 		func() error { return controlclient.WriteGeneration(filepath.Join(directory, recoveryFile), generation) },
-		func() error { return manager.raiseGeneration(generation) },
+		func() error { return manager.raiseCredentialVersion(generation) },
 		func() error { return manager.finishStart(&Member{generation: generation.Number}) },
 	} {
 		fsynctest.RequireDirectorySync(t, directory, func() { require.NoError(t, action()) })

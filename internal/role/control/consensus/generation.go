@@ -53,7 +53,7 @@ func (m *Manager) ObserveGeneration(generation cluster.ControlGeneration) error 
 			return fmt.Errorf("control generation %d is not from this cluster: delete the sender's control-generation.json",
 				generation.Number)
 		}
-		if err := m.raiseGeneration(generation); err != nil {
+		if err := m.raiseCredentialVersion(generation); err != nil {
 			return err
 		}
 	}
@@ -64,7 +64,7 @@ func (m *Manager) ObserveGeneration(generation cluster.ControlGeneration) error 
 	return nil
 }
 
-func (m *Manager) raiseGeneration(generation cluster.ControlGeneration) error {
+func (m *Manager) raiseCredentialVersion(generation cluster.ControlGeneration) error {
 	m.generationMutex.Lock()
 	defer m.generationMutex.Unlock()
 	if generation.Number <= m.GetGeneration().Number {

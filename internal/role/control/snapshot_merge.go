@@ -10,20 +10,20 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
-// findLostRange reports whether a record comes from a state that this one does not continue, and after which revision
+// findLostRange reports whether a snapshot comes from a state that this one does not continue, and after which revision
 // the two diverge. Revisions are times, and a restored state can start with its clock behind, so their order alone
-// cannot tell: a record is also lost if this state does not know its leader, or that leader has continued.
-func (m *stateMerger) findLostRange(record *controlclient.Record) (lostAfter int64, isLost bool) {
+// cannot tell: a snapshot is also lost if this state does not know its leader, or that leader has continued.
+func (m *stateMerger) findLostRange(snapshot *controlclient.ControlSnapshot) (lostAfter int64, isLost bool) {
 	for _, skipped := range slices.Concat(m.store.header.Skipped, m.store.header.LostRanges) {
-		if skipped.After < record.Revision && record.Revision < skipped.Before {
+		if skipped.After < snapshot.Revision && snapshot.Revision < skipped.Before {
 			return skipped.After, true
 		}
 	}
-	if lastRevision, isKnown := m.store.header.findLeaderEnd(record.Settings.LeaderRevision); isKnown {
-		return lastRevision, record.Revision > lastRevision
+	if lastRevision, isKnown := m.store.header.findLeaderEnd(snapshot.Settings.LeaderRevision); isKnown {
+		return lastRevision, snapshot.Revision > lastRevision
 	}
 	oldestRevision := m.store.header.Skipped[0].After
-	return oldestRevision, record.Settings.LeaderRevision != 0 && record.Revision > oldestRevision
+	return oldestRevision, snapshot.Settings.LeaderRevision != 0 && snapshot.Revision > oldestRevision
 }
 
 // isPlaceholder reports whether a camera is known only from record nodes, which do not have its address.
@@ -31,42 +31,42 @@ func isPlaceholder(camera *cluster.Camera) bool {
 	return camera.RemovedAt != 0 && camera.Spec.MainURL == "" && camera.Spec.BitrateMbps == 0
 }
 
-// mergeRecord takes from a record node what the state lacks. Each node calls it before it obeys a new leader. Holds
+// mergeControlSnapshot takes from a record node what the state lacks. Each node calls it before it obeys a new leader. Holds
 // are always merged. The rest is merged only from a lost revision, since the state may have dropped it on purpose.
-func (m *stateMerger) mergeRecord(caller string, record *controlclient.Record) (isChanged bool) {
-	m.version.adoptClusterVersion(record.Settings.ClusterVersion)
-	lostAfter, isLost := m.findLostRange(record)
-	if isLost && record.Settings.Generation == m.store.header.Settings.Generation {
+func (m *stateMerger) mergeControlSnapshot(caller string, snapshot *controlclient.ControlSnapshot) (isChanged bool) {
+	m.version.adoptClusterVersion(snapshot.Settings.ClusterVersion)
+	lostAfter, isLost := m.findLostRange(snapshot)
+	if isLost && snapshot.Settings.Generation == m.store.header.Settings.Generation {
 		m.recovery.noteRollback(lostAfter)
 	}
-	if latest := record.Settings.GetLatestExpiryTime(); isLost && latest > m.store.header.Settings.LostExpiryTime {
+	if latest := snapshot.Settings.GetLatestExpiryTime(); isLost && latest > m.store.header.Settings.LostExpiryTime {
 		m.store.markChanged(headerKey)
 		m.store.header.Settings.LostExpiryTime = latest
 	}
 	// Without a retention in either state, the expiry time follows from the disks and there is nothing to confirm.
-	hasRetention := record.Settings.Retention != 0 || m.store.header.Settings.Retention != 0 ||
-		record.Settings.OwnExpiries[0].Retention != 0 || len(m.store.load.ListOwnRetentions()) > 0
-	if isLost && hasRetention && record.Revision > m.store.header.Retention.ConfirmedRevision {
+	hasRetention := snapshot.Settings.Retention != 0 || m.store.header.Settings.Retention != 0 ||
+		snapshot.Settings.OwnExpiries[0].Retention != 0 || len(m.store.load.ListOwnRetentions()) > 0
+	if isLost && hasRetention && snapshot.Revision > m.store.header.Retention.ConfirmedRevision {
 		m.retention.freezeExpiry(getRevisionTime(lostAfter))
-		// The state may have advanced under an outdated retention. No node with a newer record has obeyed it yet.
+		// The state may have advanced under an outdated retention. No node with a newer snapshot has obeyed it yet.
 		m.store.markChanged(headerKey)
 		m.store.header.Settings.LostExpiryTime = m.store.header.Settings.GetLatestExpiryTime()
-		m.store.header.Settings.ExpiryTime = min(m.store.header.Settings.ExpiryTime, record.Settings.ExpiryTime)
+		m.store.header.Settings.ExpiryTime = min(m.store.header.Settings.ExpiryTime, snapshot.Settings.ExpiryTime)
 		// An earlier release drops RetentionRevision.
-		m.mergeRetention(record.Settings.Retention, cmp.Or(record.Settings.RetentionRevision, record.Revision))
+		m.mergeRetention(snapshot.Settings.Retention, cmp.Or(snapshot.Settings.RetentionRevision, snapshot.Revision))
 	}
-	for _, camera := range record.Cameras {
+	for _, camera := range snapshot.Cameras {
 		if camera == nil || validateKey("camera id", camera.ID) != nil {
 			continue
 		}
 		if isLost {
 			if camera.Spec.Retention != 0 { // Settings.LostExpiryTime does not apply to it.
-				camera.RetentionChange.LostExpiryTime = record.Settings.ResolveCamera(camera).GetLatestExpiryTime()
+				camera.RetentionChange.LostExpiryTime = snapshot.Settings.ResolveCamera(camera).GetLatestExpiryTime()
 			}
-			m.mergeLostCamera(caller, camera, record.Revision)
+			m.mergeLostCamera(caller, camera, snapshot.Revision)
 		} else if stored := m.store.cameras[camera.ID]; stored != nil {
-			if camera.AdmittedAt < stored.AdmittedAt && getRevisionTime(record.Revision) < stored.AdmittedAt {
-				continue // The record has an earlier camera with this ID, which was forgotten once it had no hold.
+			if camera.AdmittedAt < stored.AdmittedAt && getRevisionTime(snapshot.Revision) < stored.AdmittedAt {
+				continue // The snapshot has an earlier camera with this ID, which was forgotten once it had no hold.
 			}
 			merged := *stored
 			if mergeHoldsAndLosses(&merged, stored, &cluster.Camera{Holds: camera.Holds}) {
@@ -75,16 +75,16 @@ func (m *stateMerger) mergeRecord(caller string, record *controlclient.Record) (
 			}
 		}
 	}
-	if isLost && len(record.AccessCopies) > 0 {
-		m.mergeAccessCopies(record.AccessCopies)
+	if isLost && len(snapshot.AccessCopies) > 0 {
+		m.mergeAccessCopies(snapshot.AccessCopies)
 	}
-	if isLost && !record.HasMore {
+	if isLost && !snapshot.HasMore {
 		m.access.applyAccessBaseline()
-		m.recovery.noteLostRecord(caller)
-		m.recovery.noteLostMembership(record.Revision, record.Settings.RecordNodeCount, caller)
-		m.recovery.addMergedNode(caller, record.Settings.RecordNodeCount)
+		m.recovery.noteLostSnapshot(caller)
+		m.recovery.noteLostMembership(snapshot.Revision, snapshot.Settings.RecordNodeCount, caller)
+		m.recovery.addMergedNode(caller, snapshot.Settings.RecordNodeCount)
 	}
-	if m.recovery.mergedNodes != nil && !record.HasMore {
+	if m.recovery.mergedNodes != nil && !snapshot.HasMore {
 		m.recovery.mergedNodes[caller] = true
 	}
 	return isChanged || isLost
@@ -98,7 +98,7 @@ func (m *stateMerger) mergeRetention(retention time.Duration, revision int64) {
 	}
 }
 
-// mergeReadmissions takes the ended removals of a projection, so that an earlier record cannot leave the camera removed.
+// mergeReadmissions takes the ended removals of a projection, so that an earlier snapshot cannot leave the camera removed.
 func (m *stateMerger) mergeReadmissions(projected *cluster.Camera) {
 	for _, removal := range projected.Removals {
 		camera := *m.store.cameras[projected.ID]

@@ -1,5 +1,5 @@
 // Package videoenv declares what package videolog needs of a node. It is a package of its own so that package node can
-// build it without importing the control client.
+// build it without importing that.
 package videoenv
 
 import (

@@ -15,14 +15,14 @@ func TestStaleRecordDoesNotRemoveACameraThatWasAddedAgain(t *testing.T) {
 		runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
 			backup := h.store.clone()
 			require.Nil(t, h.admission.removeCamera("0"))
-			records := []*controlclient.Record{h.buildRecord("record-0")}
+			snapshots := []*controlclient.ControlSnapshot{h.buildControlSnapshot("record-0")}
 			h.advanceTime(time.Second)
 			h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4})
-			records = append(records, h.buildRecord("record-1"))
+			snapshots = append(snapshots, h.buildControlSnapshot("record-1"))
 			expected := h.store.cameras["0"].Removals
 			h.restoreBackup(backup)
 			for _, index := range order {
-				h.merger.mergeRecord([]string{"record-0", "record-1"}[index], records[index])
+				h.merger.mergeControlSnapshot([]string{"record-0", "record-1"}[index], snapshots[index])
 			}
 			require.Zero(t, h.store.cameras["0"].RemovedAt, "order %v", order)
 			require.Equal(t, expected, h.store.cameras["0"].Removals)
@@ -34,11 +34,11 @@ func TestStaleRecordDoesNotRemoveACameraThatWasAddedAgain(t *testing.T) {
 
 func TestRecordOfAnEarlierReleaseReturnsARetentionThatIsNewerThanTheBackup(t *testing.T) {
 	runHarness(t, 1, 2, 1, func(t *testing.T, h *harness) {
-		setRetention := func(retention time.Duration) *controlclient.Record {
+		setRetention := func(retention time.Duration) *controlclient.ControlSnapshot {
 			require.Nil(t, h.retention.setRetention(retention, true))
 			h.store.header.Settings.RetentionRevision = 0
 			h.advanceTime(time.Second)
-			return h.buildRecord("record-0")
+			return h.buildControlSnapshot("record-0")
 		}
 		beforeBackup := setRetention(time.Minute)
 		setRetention(time.Hour)
@@ -46,10 +46,10 @@ func TestRecordOfAnEarlierReleaseReturnsARetentionThatIsNewerThanTheBackup(t *te
 		earlier, latest := setRetention(2*time.Hour), setRetention(3*time.Hour)
 		h.restoreBackup(backup)
 		require.Equal(t, time.Hour, h.store.header.Settings.Retention, "the restored node's flag is not the backup's retention")
-		h.merger.mergeRecord("record-0", beforeBackup)
+		h.merger.mergeControlSnapshot("record-0", beforeBackup)
 		require.Equal(t, time.Hour, h.store.header.Settings.Retention)
-		h.merger.mergeRecord("record-1", latest)
-		h.merger.mergeRecord("record-2", earlier)
+		h.merger.mergeControlSnapshot("record-1", latest)
+		h.merger.mergeControlSnapshot("record-2", earlier)
 		require.Equal(t, 3*time.Hour, h.store.header.Settings.Retention)
 	})
 }
@@ -58,23 +58,23 @@ func TestDecommissionedRecordNodeDoesNotCountTowardTheMajorityOfARestore(t *test
 	for _, isInBackup := range []bool{false, true} {
 		runHarness(t, 1, 3, 0, func(t *testing.T, h *harness) {
 			h.access.setAccessKey([]byte("secret"))
-			backup, staleRecord := h.store.clone(), h.buildRecord("")
+			backup, staleRecord := h.store.clone(), h.buildControlSnapshot("")
 			h.startNode("record-3", cluster.RoleRecord)
 			h.advanceTime(time.Second)
 			h.changeNodeState("record-0", cluster.NodeDecommissioning)
 			h.advanceTime(time.Second)
-			record := h.buildRecord("")
+			snapshot := h.buildControlSnapshot("")
 			if isInBackup {
 				backup = h.store.clone()
 			} else {
-				record.AccessCopies = buildUpload(h.store.state).Documents
+				snapshot.AccessCopies = buildUpload(h.store.state).Documents
 			}
 			h.restoreBackup(backup)
 			h.access.setAccessKey([]byte("secret"))
-			h.merger.mergeRecord("record-0", staleRecord)
-			h.merger.mergeRecord("record-1", record)
+			h.merger.mergeControlSnapshot("record-0", staleRecord)
+			h.merger.mergeControlSnapshot("record-1", snapshot)
 			require.True(t, h.store.header.Settings.AreCredentialsSuspended, "record-2 and record-3 may have confirmed a revocation")
-			h.merger.mergeRecord("record-2", record)
+			h.merger.mergeControlSnapshot("record-2", snapshot)
 			require.False(t, h.store.header.isRestoring())
 		})
 	}
@@ -88,9 +88,9 @@ func TestRecordReturnsAnOpenEpochThatOpenedBeforeTheEndOfAPrunedImport(t *testin
 		}
 		camera.Epochs, camera.LastEpoch, camera.ExpiredBefore = []cluster.Epoch{epoch}, 3, epoch.OpenedAt.Add(time.Second)
 		h.store.storeCamera(camera)
-		record := h.buildRecord("record-0")
-		h.electSoleLeader(newState(), Config{restoreGeneration: 1})
-		h.merger.mergeRecord("record-0", record)
+		snapshot := h.buildControlSnapshot("record-0")
+		h.electSoleLeader(newState(), Config{restoreCredentialVersion: 1})
+		h.merger.mergeControlSnapshot("record-0", snapshot)
 		require.Equal(t, []cluster.Epoch{epoch}, h.store.cameras["0"].Epochs)
 	})
 }
@@ -105,17 +105,17 @@ func TestRecordReturnsAChangeOfSiteThatTheBackupLacks(t *testing.T) {
 			h.advanceTime(time.Second)
 			h.putCamera("0", cluster.CameraSpec{BitrateMbps: 4, Site: "south"})
 			require.Contains(t, listAffectedNodes(backup.cameras["0"], h.store.cameras["0"]), "record-0")
-			expected, record := h.store.cameras["0"].ListSitePeriods(), h.buildRecord("record-0")
-			h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+			expected, snapshot := h.store.cameras["0"].ListSitePeriods(), h.buildControlSnapshot("record-0")
+			h.electSoleLeader(newState(), Config{restoreCredentialVersion: 1})
 			if !isBackupFirst {
-				h.merger.mergeRecord("record-0", record)
+				h.merger.mergeControlSnapshot("record-0", snapshot)
 				require.Equal(t, expected, h.store.cameras["0"].ListSitePeriods())
 			}
 			request := buildUpload(backup)
 			request.FromBackup = true
 			require.Nil(t, h.merger.recoverObjects(request, true))
 			if isBackupFirst {
-				h.merger.mergeRecord("record-0", record)
+				h.merger.mergeControlSnapshot("record-0", snapshot)
 			}
 			require.Equal(t, expected, h.store.cameras["0"].ListSitePeriods())
 		})
@@ -139,13 +139,13 @@ func TestRestoreRecordsNoFormerAddressForANewSiteOrAfterItsRemoval(t *testing.T)
 			h.advanceTime(time.Second)
 			expected := cluster.CameraSpec{BitrateMbps: 4, Site: test.site, MainURL: "rtsp://new"}
 			h.putCamera("0", expected)
-			record, view := h.buildRecord("record-0"), buildUpload(h.store.clone())
-			h.electSoleLeader(newState(), Config{restoreGeneration: 1})
+			snapshot, view := h.buildControlSnapshot("record-0"), buildUpload(h.store.clone())
+			h.electSoleLeader(newState(), Config{restoreCredentialVersion: 1})
 			if !test.isBackupFirst {
-				h.merger.mergeRecord("record-0", record)
+				h.merger.mergeControlSnapshot("record-0", snapshot)
 			}
 			require.Nil(t, h.merger.recoverObjects(backup, true))
-			h.merger.mergeRecord("record-0", record)
+			h.merger.mergeControlSnapshot("record-0", snapshot)
 			require.NotZero(t, h.store.cameras["0"].RemovedAt, "%+v", test)
 			require.Nil(t, h.merger.recoverObjects(view, false))
 			require.Zero(t, h.store.cameras["0"].RemovedAt, "%+v", test)
