@@ -143,6 +143,10 @@ type Request struct {
 	Provenance segment.Provenance `cbor:"14,keyasint,omitzero"`
 	// ImportMark, in KindGetFence, is the state of the import Epoch, from its writer.
 	ImportMark ImportMark `cbor:"15,keyasint,omitzero"`
+	// StoredChecksum completes the segment.Proof of Digest.
+	StoredChecksum uint32 `cbor:"16,keyasint,omitzero"`
+	// IsLocal is set by the receiver of a request from its own process.
+	IsLocal bool `cbor:"-"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -31,7 +31,8 @@ func (w *write) isObsolete() bool {
 
 func (w *write) buildRequest() Request {
 	request := w.member.buildRequest(KindWrite)
-	request.Digest, request.Provenance = w.entry.digest, w.entry.Provenance
+	request.Digest, request.StoredChecksum = w.entry.proof.Digest, w.entry.proof.StoredChecksum
+	request.Provenance = w.entry.Provenance
 	if w.member.writer.options.Import {
 		request.Kind = KindCopy
 	}

@@ -224,7 +224,7 @@ func (r *Replica) applyAnnouncement(request Request) Status {
 }
 
 func (r *Replica) storeSegment(request Request, respond func(Response)) {
-	if err := r.validateSegment(request); err != nil {
+	if err := r.validateSegment(&request); err != nil {
 		request.Segment.Body.Release()
 		respond(describeFailure(err))
 		return
@@ -253,7 +253,7 @@ func (r *Replica) storeSegment(request Request, respond func(Response)) {
 	})
 }
 
-func (r *Replica) validateSegment(request Request) error {
+func (r *Replica) validateSegment(request *Request) error {
 	s := request.Segment
 	if s.Body == nil {
 		return errors.New("write request has no segment")
@@ -263,7 +263,7 @@ func (r *Replica) validateSegment(request Request) error {
 			request.Epoch)
 	}
 	if s.Encrypted && request.Digest != nil {
-		return request.Digest.Verify(s)
+		return segment.Proof{Digest: request.Digest, StoredChecksum: request.StoredChecksum}.Verify(&request.Segment, request.IsLocal)
 	}
 	return r.config.Cipher.Verify(s)
 }

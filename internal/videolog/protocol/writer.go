@@ -80,7 +80,7 @@ type Writer struct {
 // entry is a segment in the window. Its Sequence is zero until it is numbered.
 type entry struct {
 	segment.Segment
-	digest     segment.Digest // of the encrypted body
+	proof      segment.Proof // of the encrypted body
 	appendedAt time.Duration
 	// isEncrypting means that the entry is numbered and still has its plaintext body.
 	isEncrypting bool
@@ -233,11 +233,11 @@ func (w *Writer) numberEntry(e *entry, sequence uint64) {
 	e.Epoch, e.Sequence, e.Watermark, e.isEncrypting = w.epoch.Number, sequence, w.acknowledged.Sequence, true
 	stored, cipher := e.Segment, w.sender.config.Cipher
 	stored.Body.Retain()
-	var digest segment.Digest
+	var proof segment.Proof
 	w.sender.runtime.RunConcurrently(func() {
 		// A body that no longer matches its checksum gets no authentication tag, so replicas reject it.
 		if cipher != nil && cipher.VerifyAndEncrypt(&stored) == nil {
-			digest = segment.ComputeDigest(stored)
+			proof = segment.ComputeProof(stored)
 		}
 	}, func() {
 		if e.Epoch != stored.Epoch { // resetEntry has run meanwhile
@@ -245,7 +245,7 @@ func (w *Writer) numberEntry(e *entry, sequence uint64) {
 			return
 		}
 		e.Body.Release()
-		e.Segment, e.digest, e.isEncrypting = stored, digest, false
+		e.Segment, e.proof, e.isEncrypting = stored, proof, false
 		w.advance()
 	})
 }

@@ -12,6 +12,30 @@ import (
 // with the header, because whoever knows it can forge a body.
 type Digest []byte
 
+// Proof lets a record node check an encrypted body, and store it, with one pass over its bytes.
+type Proof struct {
+	Digest Digest
+	// StoredChecksum is the CRC32C of the encrypted body, or zero if the receiver must compute it.
+	StoredChecksum uint32
+}
+
+// ComputeProof computes the checksum last. A body that changes in between then fails its digest.
+func ComputeProof(s Segment) Proof { return Proof{ComputeDigest(s), ComputeChecksum(s.Body.Bytes)} }
+
+// Verify checks that s has the body from which the proof was computed, and sets s.StoredChecksum. A body that has
+// stayed in this process can be damaged but not forged, so its checksum suffices.
+func (p Proof) Verify(s *Segment, isLocal bool) (err error) {
+	if !isLocal || p.StoredChecksum == 0 {
+		err = p.Digest.Verify(*s)
+	} else if _, _, err = splitBody(*s); err == nil && ComputeChecksum(s.Body.Bytes) != p.StoredChecksum {
+		err = describeMismatch(s.Header, "checksum")
+	}
+	if err == nil {
+		s.StoredChecksum = p.StoredChecksum
+	}
+	return err
+}
+
 // ComputeDigest returns a digest of the body of s with a new key.
 func ComputeDigest(s Segment) Digest {
 	key := make([]byte, highwayhash.Size, highwayhash.Size+highwayhash.Size128)

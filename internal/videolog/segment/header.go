@@ -83,6 +83,8 @@ type Segment struct {
 	Header
 	Body       *bufferpool.Buffer
 	Provenance Provenance
+	// StoredChecksum is the CRC32C of Body from a verified Proof, or zero if it is unknown.
+	StoredChecksum uint32
 }
 
 // Interval returns [Start, End).

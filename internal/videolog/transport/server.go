@@ -50,7 +50,7 @@ func Serve(server *rpc.Server, handler Handler) {
 			})
 			// The client learns of any failure through the closed connection.
 			_ = receiveMessages(conn, func(received message[protocol.Request], attached segment.Segment) {
-				received.Value.Segment = attached
+				received.Value.Segment, received.Value.IsLocal = attached, s.peer.IsLocal
 				s.dispatchRequest(ctx, received.ID, received.Value)
 			})
 			cancel()

@@ -55,7 +55,9 @@ func (s *Store) AppendRepaired(item segment.Segment, done func(error)) {
 
 func (s *Store) submit(pending *write) {
 	// The checksum is computed here because the caller's CPU cache still holds the body.
-	pending.checksum = segment.ComputeChecksum(pending.Body.Bytes)
+	if pending.checksum, pending.StoredChecksum = pending.StoredChecksum, 0; pending.checksum == 0 {
+		pending.checksum = segment.ComputeChecksum(pending.Body.Bytes)
+	}
 	if err := pending.validate(); err != nil {
 		pending.finish(err)
 		return

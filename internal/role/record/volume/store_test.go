@@ -182,6 +182,7 @@ func TestBurstingCameraDelaysAnotherByAtMostTwoBatches(t *testing.T) {
 			var last <-chan error
 			for sequence := range uint64(45) {
 				last = startAppend(f.Store, makeSegment("bursting", sequence+1, 1<<20))
+				synctest.Wait() // The first batch starts before the queue is full.
 			}
 			start := time.Now()
 			f.appendRange(1, 1, 100_000, "healthy")
