@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -88,6 +89,12 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 		spec := launcher.NodeSpec{
 			Name: member.Name, Role: member.Role, Machine: member.Machine, FailureDomain: member.Domain,
 			Args: settings.Arguments[member.Role],
+		}
+		for _, other := range plan.Nodes {
+			if member.SharesProcess && other.Machine == member.Machine && other.Role == cluster.RoleCapture &&
+				slices.Contains(node.HostedRoles, member.Role) {
+				spec.HostName = other.Name
+			}
 		}
 		if member.Cores > 0 {
 			spec.Environment = []string{fmt.Sprintf("GOMAXPROCS=%d", member.Cores)}

@@ -35,11 +35,12 @@ type Plan struct {
 
 // Node is one process of a local cluster.
 type Node struct {
-	Name    string
-	Role    cluster.Role
-	Machine string
-	Domain  string
-	Cores   int
+	Name          string
+	Role          cluster.Role
+	Machine       string
+	Domain        string
+	Cores         int
+	SharesProcess bool
 }
 
 // Camera is one simulated camera.
@@ -88,6 +89,7 @@ func listNodes(groups []MachineGroup) []Node {
 				name := fmt.Sprintf("%s-%d", role, roleCounts[role])
 				nodes = append(nodes, Node{
 					Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Domain: group.Domain, Cores: group.Cores,
+					SharesProcess: group.SharedProcess,
 				})
 				roleCounts[role]++
 			}

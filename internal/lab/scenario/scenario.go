@@ -53,6 +53,9 @@ type MachineGroup struct {
 	Domain string `yaml:"domain"`
 	// Cores is the GOMAXPROCS of each node. Zero leaves it at the number of CPUs.
 	Cores int `yaml:"cores"`
+	// SharedProcess runs each machine's record and detect nodes in its capture node's process. A fault that ends or pauses
+	// one of them then affects all three.
+	SharedProcess bool `yaml:"shared_process"`
 }
 
 // Cameras describes the simulated cameras.
