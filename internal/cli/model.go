@@ -112,14 +112,17 @@ func (modelShowCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	text := "No model is set."
+	if s.asJSON {
+		return printJSON(model)
+	}
+	rows := [][]any{{"Model", "not set"}}
 	if model.SHA256 != "" {
-		text = fmt.Sprintf("%s, %s, SHA-256 %s", model.Name, humanize.IBytes(uint64(model.Size)), model.SHA256)
+		rows = [][]any{{"Model", model.Name}, {"Size", humanize.IBytes(uint64(model.Size))}, {"SHA-256", model.SHA256}}
 	}
 	for _, node := range model.Nodes {
-		text += fmt.Sprintf("\n%s: %s", node.Node, joinNonEmpty(node.State, node.Message))
+		rows = append(rows, []any{node.Node, joinNonEmpty(node.State, node.Message)})
 	}
-	return s.printResult(model, "%s", text)
+	return printRows(rows)
 }
 
 type modelRemoveCommand struct{}

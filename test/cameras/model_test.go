@@ -6,9 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -83,7 +83,7 @@ func TestModelReachesEveryDetectNodeAndBecomesTheDefault(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 	require.Eventually(t, func() bool {
 		output, _ := runCommand("model", "show")
-		return strings.Contains(output, detectNodes[0].Name+": loaded")
+		return regexp.MustCompile("(?m)^" + detectNodes[0].Name + " +loaded").MatchString(output)
 	}, time.Minute, 100*time.Millisecond)
 
 	requireCommand("camera", "set", "later", "--rotation=180", "--ignore-regions=[[[0,0],[1,0],[1,0.1]]]", "--dwell-ms=400",
