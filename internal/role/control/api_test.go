@@ -138,3 +138,28 @@ func TestCamerasLeaveFailedAndStoppingOwners(t *testing.T) {
 	})
 	assert.True(t, c.hasWarning("node_down"))
 }
+
+func TestLargeDryRunCountsTheStoredAndItsOwnEarlierCameras(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 0, 2)
+	c.addNode("capture", cluster.RoleCapture, controlclient.Options{Capacity: cluster.Capacity{NetworkBytesPerSecond: 3 * 300.5 * 500_000}})
+	c.putCameras(10)
+	puts := make([]controlclient.CameraPut, 400)
+	for index := range puts {
+		puts[index] = controlclient.CameraPut{ID: fmt.Sprint("new-", index), Spec: cluster.CameraSpec{BitrateMbps: 4}}
+	}
+	listRefused := func(isDryRun bool) (indexes []int) {
+		results, err := c.Admin.PutCameras(t.Context(), puts, isDryRun)
+		require.NoError(t, err)
+		for index, result := range results {
+			if result.Err != nil {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes
+	}
+	refused := listRefused(true)
+	require.Len(t, refused, 110)
+	require.Equal(t, 10, c.getStatus().CameraCount)
+	require.Equal(t, refused, listRefused(false))
+}

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -49,7 +48,7 @@ func (n *nodeService) getDecommissionProgress(node cluster.Node) (progress contr
 			progress.WaitingFor = n.eventGroup.listPendingEventMembers(node.Name)
 		}
 	case progress.RemainingBytes == 0:
-		progress.WaitingFor = slices.DeleteFunc(n.listPartners(node.Name), func(partner string) bool {
+		progress.WaitingFor = slices.DeleteFunc(n.store.listPartners(node.Name), func(partner string) bool {
 			report := n.monitor.getHealth(partner).report.Record
 			if report == nil || n.store.nodes[partner].DownSince != 0 {
 				return n.store.nodes[partner].IsDeclaredDead()
@@ -84,20 +83,4 @@ func (n *nodeService) awaitsGatewayEvents(node cluster.Node) bool {
 		return !node.IsDeclaredDead() && (wasAwaited || report != nil && report.HasUnstoredEvents)
 	}
 	return health.registration == nil || report != nil && !health.report.Evacuated
-}
-
-// listPartners returns the other members of the nodesets that include a record node.
-func (n *nodeService) listPartners(name string) []string {
-	partners := map[string]bool{}
-	for _, camera := range n.store.cameras {
-		for index := range camera.Epochs {
-			if nodeset := camera.Epochs[index].Nodeset; slices.Contains(nodeset, name) {
-				for _, member := range nodeset {
-					partners[member] = true
-				}
-			}
-		}
-	}
-	delete(partners, name)
-	return slices.Sorted(maps.Keys(partners))
 }

@@ -176,3 +176,22 @@ func TestGatewayThatFailedWithTheLeaderNeedsOneDecommission(t *testing.T) {
 		require.Equal(t, cluster.NodeRemoved, h.store.nodes["gateway-0"].State)
 	})
 }
+
+func TestPartnersFollowTheChangesOfNodesets(t *testing.T) {
+	runHarness(t, 0, 0, 0, func(t *testing.T, h *harness) {
+		storeNodesets := func(id string, nodesets ...[]string) {
+			camera := cluster.Camera{ID: id}
+			for _, nodeset := range nodesets {
+				camera.Epochs = append(camera.Epochs, cluster.Epoch{Nodeset: nodeset})
+			}
+			h.store.storeCamera(camera)
+		}
+		storeNodesets("0", []string{"dead", "a", "b"}, []string{"c", "a"})
+		storeNodesets("1", []string{"a", "dead"})
+		require.Equal(t, []string{"a", "b"}, h.store.listPartners("dead"))
+		storeNodesets("0", []string{"dead", "d"})
+		require.Equal(t, []string{"a", "d"}, h.store.listPartners("dead"))
+		h.store.deleteCamera("1")
+		require.Equal(t, []string{"d"}, h.store.listPartners("dead"))
+	})
+}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/consensus"
@@ -28,14 +30,17 @@ type pendingRequest struct {
 	request  *controlclient.Request
 	response controlclient.Response
 	done     chan struct{}
+	// onExecuted, if set, runs on the writer's goroutine after request.
+	onExecuted func()
 }
 
 // leader is the writer and the failure detector that run on the raft leader.
 type leader struct {
 	*server
-	replica  *replica
-	monitor  *monitor
-	requests chan *pendingRequest
+	replica    *replica
+	monitor    *monitor
+	requests   chan *pendingRequest
+	dryRunSlot *semaphore.Weighted
 
 	// Only the writer's goroutine uses these.
 	controller     *controller
@@ -53,7 +58,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 	ctx, cancel := context.WithCancel(ctx)
 	l := &leader{
 		server: s, replica: replica, requests: make(chan *pendingRequest, maxBatchSize), stopped: ctx.Done(), cancel: cancel,
-		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger),
+		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger), dryRunSlot: semaphore.NewWeighted(1),
 	}
 	l.monitor.timekeeping.isStateLoading = true
 	l.monitor.setClusterVersion(replica.published.Load().settings.GetClusterVersion())
@@ -88,7 +93,14 @@ func (l *leader) submitRequest(ctx context.Context, request *controlclient.Reque
 	if request.CallerRole == cluster.RoleControl || request.Caller == controlclient.AdministratorName {
 		l.monitor.requireClock()
 	}
-	pending := &pendingRequest{ctx: ctx, request: request, done: make(chan struct{})}
+	if isLargeDryRun(request) {
+		return l.executeLargeDryRun(ctx, request)
+	}
+	return l.waitForBatch(&pendingRequest{ctx: ctx, request: request})
+}
+
+func (l *leader) waitForBatch(pending *pendingRequest) controlclient.Response {
+	pending.done = make(chan struct{})
 	for queue := l.requests; ; {
 		select {
 		case queue <- pending:
@@ -97,7 +109,7 @@ func (l *leader) submitRequest(ctx context.Context, request *controlclient.Reque
 			return pending.response
 		case <-l.stopped:
 			return controlclient.Response{Err: controlclient.ErrUnavailable}
-		case <-ctx.Done():
+		case <-pending.ctx.Done():
 			return controlclient.Response{Err: controlclient.ErrUnavailable}
 		}
 	}
@@ -248,6 +260,9 @@ func (l *leader) executeRequests(first *pendingRequest) (batch []*pendingRequest
 		pending.response.Err = controlclient.ErrUnavailable
 		if pending.ctx.Err() == nil {
 			pending.response = l.controller.executeRequest(pending.request)
+			if pending.onExecuted != nil {
+				pending.onExecuted()
+			}
 		}
 		batch = append(batch, pending)
 	}

@@ -202,6 +202,7 @@ func (b *stepBenchmark) runWriterSteps(machineCount, epochCount int) {
 	b.addHistory(epochCount)
 	b.runPhase("steady", 2*scanInterval+time.Second)
 	b.measureStep("status", func() { b.reporter.buildStatus() })
+	b.measureStep("copy for a large dry run", func() { b.newDryRunner() })
 	b.startMachine(machineCount)
 	b.runPhase("added machine", 3*scanInterval)
 	b.stopMachines(0, 1)
@@ -210,6 +211,10 @@ func (b *stepBenchmark) runWriterSteps(machineCount, epochCount int) {
 	b.runPhase("failed rack", 6*time.Second)
 	time.Sleep(memberDownTimeout)
 	b.runPhase("failed rack", scanInterval)
+	for index := range machinesPerRack {
+		b.changeNodeState(fmt.Sprint(cluster.RoleRecord, "-", machinesPerRack+index), cluster.NodeDecommissioning)
+	}
+	b.runPhase("decommissioned rack", 3*time.Second)
 	b.measureStep("election", func() { b.electLeader(b.store.clone()) })
 }
 
@@ -238,7 +243,7 @@ func (b *stepBenchmark) measureViews() {
 		})
 	}
 	// As after a rolling upgrade, every node has been drained once, and is up.
-	changeNodes(func(node *cluster.Node) { node.DownSince, node.StateRevision = 0, 1 }, slices.Collect(maps.Keys(b.store.nodes))...)
+	changeNodes(func(node *cluster.Node) { node.State, node.DownSince, node.StateRevision = cluster.NodeActive, 0, 1 }, slices.Collect(maps.Keys(b.store.nodes))...)
 	requests := map[string]controlclient.WatchRequest{}
 	startWatches := func() {
 		for name, node := range b.store.nodes {

@@ -34,6 +34,7 @@ type stateStore struct {
 	layout    *layout // nil after a node changed
 	// ownerSealedCameras has the IDs of the cameras with an epoch for which isSealedOnlyByOwner is true.
 	ownerSealedCameras map[string]struct{}
+	partners           partnerIndex
 	latestJoinTime     clock.Time
 	documentBytes      int // of the values
 }
@@ -106,6 +107,7 @@ func (s *stateStore) storeCamera(camera cluster.Camera) *cluster.Camera {
 	s.updatePages(s.cameras[camera.ID], &camera)
 	s.replaceHolds(s.cameras[camera.ID], &camera)
 	s.indexEpochs(&camera)
+	s.partners.replaceCamera(s.cameras[camera.ID], &camera)
 	s.cameras[camera.ID] = &camera
 	s.deleteAddedFields(camera.ID)
 	return &camera
@@ -133,6 +135,7 @@ func (s *stateStore) deleteCamera(id string) {
 	s.header.ListedRevision = s.markChanged(cameraPrefix + id)
 	s.load.ReplaceCamera(s.cameras[id], nil)
 	s.updatePages(s.cameras[id], nil)
+	s.partners.replaceCamera(s.cameras[id], nil)
 	delete(s.cameras, id)
 	delete(s.ownerSealedCameras, id)
 	s.deleteAddedFields(id)
@@ -146,6 +149,9 @@ func (s *stateStore) storeNode(node cluster.Node) {
 		countRecordNodes(slices.Values([]cluster.Node{s.nodes[node.Name]}))
 	s.nodes[node.Name], s.latestJoinTime = node, max(s.latestJoinTime, node.JoinedAt)
 	s.layout, s.hasPendingWork = nil, true
+	if node.State != cluster.NodeDecommissioning {
+		delete(s.partners, node.Name)
+	}
 }
 
 // copyCamera returns a shallow copy of a stored camera for storeCamera.
