@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -34,7 +35,13 @@ type RequestHeader struct {
 	HasNext bool `cbor:"7,keyasint,omitempty"`
 	// IsMosaic is that of Input. It is set only after a Reply with TakesMosaics.
 	IsMosaic bool `cbor:"8,keyasint,omitempty"`
+	// FillTime, up to MaxFillTime, is how long the frame may wait for others to join its batch. A sender that is short of
+	// CPU sets it: at the sampling floor each batch would have one frame, and detection would cost nearly as much as before.
+	FillTime time.Duration `cbor:"20,keyasint,omitempty"`
 }
+
+// MaxFillTime bounds RequestHeader.FillTime.
+const MaxFillTime = 150 * time.Millisecond
 
 // Request is one analysis frame.
 type Request struct {

@@ -14,6 +14,8 @@ const (
 	behindCameraShare  = 0.25
 	behindReceiveDelay = 2 * cluster.MaxTimelyDelay
 	behindStorageWait  = time.Second
+	// A camera counts in proportion to its wait, up to maxBehindWeight times.
+	maxBehindWeight = 4
 	// Above severeCPUWait one such camera suffices. The one with the highest bitrate falls behind first.
 	severeCPUWait = 10 * time.Millisecond
 	// maxRedundancyShedHeadroom is the headroom up to which replication omits its optional work too.
@@ -40,14 +42,16 @@ func isRecordingBehind(cameras []recordingProgress, cpuWait time.Duration, now c
 	for _, camera := range cameras {
 		lastAcknowledgement = max(lastAcknowledgement, camera.lastAcknowledgement)
 	}
-	isStoring, behindCount := now.Sub(lastAcknowledgement) < silenceThreshold, 0
+	isStoring, behindCount := now.Sub(lastAcknowledgement) < silenceThreshold, 0.0
 	for _, camera := range cameras {
 		isReceiving := now.Sub(camera.lastArrival) < behindReceiveDelay/2
-		if isReceiving && camera.receiveDelay > behindReceiveDelay || isStoring && camera.storageWait > behindStorageWait {
+		if isStoring && camera.storageWait > behindStorageWait {
+			behindCount += min(camera.storageWait.Seconds()/behindStorageWait.Seconds(), maxBehindWeight)
+		} else if isReceiving && camera.receiveDelay > behindReceiveDelay {
 			behindCount++
 		}
 	}
-	return behindCount > 0 && (cpuWait > severeCPUWait || float64(behindCount) >= behindCameraShare*float64(len(cameras)))
+	return behindCount > 0 && (cpuWait > severeCPUWait || behindCount >= behindCameraShare*float64(len(cameras)))
 }
 
 // shedLoad applies the headroom, and adds it to report.

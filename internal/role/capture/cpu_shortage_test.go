@@ -23,6 +23,8 @@ func TestRecordingIsBehindOnlyWhereMoreCPUCouldHelp(t *testing.T) {
 		"a third waits for storage":    {late: waiting, lateCount: 13, isExpected: true},
 		"a third is received late":     {late: recordingProgress{lastArrival: now, receiveDelay: time.Second}, lateCount: 13, isExpected: true},
 		"one waits on a starved node":  {late: waiting, lateCount: 1, cpuWait: 2 * severeCPUWait, isExpected: true},
+		"a few are far behind":         {late: recordingProgress{storageWait: time.Minute}, lateCount: 3, isExpected: true},
+		"one is stuck":                 {late: recordingProgress{storageWait: time.Hour}, lateCount: 1},
 		"one waits":                    {late: waiting, lateCount: 1},
 		"none waits on a starved node": {cpuWait: 2 * severeCPUWait},
 		"storage is unavailable":       {late: waiting, lateCount: cameraCount},

@@ -81,7 +81,11 @@ func (e *encoder) runJob(class fairqueue.Ticket[*fairqueue.Queue[encoderJob]]) {
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	queue.Done(job, job.Cost)
+	if cost == 0 { // A deferred segment is charged when it returns. Twice would halve the rate of the cameras that are behind.
+		queue.Done(job, 0)
+	} else {
+		queue.Done(job, job.Cost)
+	}
 	if queue.Stats(job.Key).QueuedItems > 0 {
 		e.classes.TryPush(class.Key, queue, 0)
 	}

@@ -143,3 +143,22 @@ func TestStormDelaysNeitherReturningNorHealthyCameras(t *testing.T) {
 		assert.LessOrEqual(t, slices.Max(delays[healthyCount:]), 2*time.Second)
 	})
 }
+
+// Each segment of the camera that is behind passes twice: it is deferred to the spool, and encoded when it returns.
+func TestDeferredSegmentIsChargedOnce(t *testing.T) {
+	const segmentCount, size = 40, 500_000
+	e := newEncoder(1, fairqueue.DRR, &workLog{})
+	encodedCounts := map[string]int{}
+	for range segmentCount {
+		e.submitSegment(segment.Header{Camera: "behind", Size: size}, size, func() time.Duration { return 0 })
+		for _, camera := range []string{"behind", "timely"} {
+			e.submitSegment(segment.Header{Camera: camera, Size: size}, size, func() time.Duration {
+				encodedCounts[camera]++
+				require.InDelta(t, encodedCounts["timely"], encodedCounts["behind"], 3)
+				return cluster.ComputeEncodeCost(size)
+			})
+		}
+	}
+	runQueuedJobs(e)
+	require.Equal(t, segmentCount, encodedCounts["behind"])
+}

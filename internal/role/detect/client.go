@@ -76,7 +76,8 @@ func (c *client) readRequest(conn *rpc.FrameConn) (next job, hasNext bool, err e
 	}
 	c.stage.setDemand(c, header.DemandFPS)
 	input := detector.Input{Camera: header.Camera, Data: data, Zones: header.Zones, Options: header.Options, IsMosaic: header.IsMosaic}
-	return job{header.ID, input, payload, c, time.Now()}, header.HasNext, nil
+	now := time.Now()
+	return job{header.ID, input, payload, c, now, now.Add(min(header.FillTime, detector.MaxFillTime))}, header.HasNext, nil
 }
 
 func (c *client) notifyWriter() {

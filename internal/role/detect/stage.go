@@ -28,11 +28,12 @@ const (
 
 // job is one queued frame.
 type job struct {
-	id         uint64
-	input      detector.Input
-	payload    *bufferpool.Buffer // backs input.Data
-	client     *client
-	receivedAt time.Time
+	id      uint64
+	input   detector.Input
+	payload *bufferpool.Buffer // backs input.Data
+	client  *client
+	// The frame waits for others to join its batch from receivedAt until fillDeadline.
+	receivedAt, fillDeadline time.Time
 }
 
 // stage is the queue and the workers of one detection method.
@@ -98,19 +99,36 @@ func (s *stage) runWorker(ctx context.Context) {
 	}
 }
 
-// collectBatch waits for one frame and adds those that are ready.
+// collectBatch waits for one frame and adds those that are ready or arrive before any frame's fillDeadline.
 func (s *stage) collectBatch(ctx context.Context, batch []fairqueue.Ticket[job]) []fairqueue.Ticket[job] {
 	s.fillMutex.Lock()
 	defer s.fillMutex.Unlock()
 	ticket, err := s.queue.Pop(ctx)
 	batchSize := s.server.meter.computeBatchSize(1 + s.queue.Len())
-	for found := err == nil; found; ticket, found = s.queue.TryPop() {
+	for deadline := ticket.Item.fillDeadline; err == nil; ticket, err = s.popBefore(ctx, deadline) {
 		batch = append(batch, ticket)
 		if len(batch) == batchSize {
 			break
 		}
+		if ticket.Item.fillDeadline.Before(deadline) {
+			deadline = ticket.Item.fillDeadline
+		}
 	}
 	return batch
+}
+
+// popBefore returns a frame that is ready or arrives before deadline.
+func (s *stage) popBefore(ctx context.Context, deadline time.Time) (fairqueue.Ticket[job], error) {
+	ticket, found := s.queue.TryPop()
+	if found {
+		return ticket, nil
+	}
+	if !time.Now().Before(deadline) {
+		return ticket, context.DeadlineExceeded
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return s.queue.Pop(ctx)
 }
 
 func (s *stage) runBatch(ctx context.Context, batch []fairqueue.Ticket[job]) {

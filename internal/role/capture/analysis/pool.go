@@ -162,11 +162,16 @@ func (p *pool) makeHeader(lane *Lane, frame analysisFrame) detector.RequestHeade
 	header := detector.RequestHeader{
 		ID: p.dispatcher.lastRequestID, Camera: lane.camera.ID, DemandFPS: p.demandFPS,
 		Zones: lane.camera.Spec.Zones, Options: lane.camera.Spec.Detection,
+		FillTime: p.getFillTime(),
 	}
 	if frame.isPicture { // The lane tracks objects outside the zones too.
 		header.Zones, header.Options = nil, tracking.MakeModelOptions(&lane.camera.Spec)
 	}
 	return header
+}
+
+func (p *pool) getFillTime() time.Duration {
+	return time.Duration(p.dispatcher.cpuShortage * float64(detector.MaxFillTime))
 }
 
 func (p *pool) setProbe(sent *request) {
@@ -229,7 +234,7 @@ func (p *pool) computeFrameTimeout() (time.Duration, int) {
 	if p.isOverloaded {
 		timeout = max(timeout, minOverloadTimeout)
 	}
-	return min(timeout, maxFrameTimeout), usableCount
+	return min(timeout+p.getFillTime(), maxFrameTimeout), usableCount
 }
 
 // checkTimeouts suspends each connection that holds a frame past the timeout and resends its frames. The
