@@ -66,7 +66,7 @@ func TestEncoderSharesFollowDeclaredBitrates(t *testing.T) {
 			s := segment.Header{Camera: camera, Size: uint32(bytesPerSecond)}
 			e.submitSegment(s, float64(bytesPerSecond), func() time.Duration {
 				encoded = append(encoded, camera)
-				return 0
+				return cluster.ComputeEncodeCost(1)
 			})
 		}
 	}
