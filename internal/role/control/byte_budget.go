@@ -36,7 +36,7 @@ func (e *spaceEstimator) computeBudgetExpiry() (expiryTime clock.Time) {
 		domain := e.store.nodes[name].GetFailureDomain()
 		for _, bucket := range e.listUsage(map[string]*cluster.RecordReport{name: report}, e.store.header.Settings.ExpiryTime) {
 			if bucket.OwnRetention == 0 {
-				buckets = append(buckets, domainBucket{bucket, domain})
+				buckets = append(buckets, domainBucket{bucket.UsageBucket, domain})
 			}
 			addBytes(domain, bucket.Bytes)
 		}

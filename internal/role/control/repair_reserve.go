@@ -121,7 +121,7 @@ func (e *spaceEstimator) listDomainsWithMostSpace(reports map[string]*cluster.Re
 // computeReservedShare returns the share of the available space of nodes that copyCount copies of need will take.
 func (e *spaceEstimator) computeReservedShare(nodes []cluster.Node, reports map[string]*cluster.RecordReport, need spaceNeed,
 	copyCount float64) float64 {
-	var usage []cluster.UsageBucket
+	var usage []usageBucket
 	growthBytes, availableBytes, heldBytes := 0.0, 1.0, copyCount*need.heldBytes
 	for _, node := range nodes {
 		if report := reports[node.Name]; report != nil && !node.IsLeaving() {

@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 func (h *harness) sumReservedBytes() (reservedBytes int64) {
@@ -131,5 +132,37 @@ func TestAdmissionCountsThePaddingOfShortSegments(t *testing.T) {
 		require.NotEmpty(t, h.store.cameras)
 		storedRate := h.store.load.Total.MainBytesPerSecond + 10*h.store.load.Total.CameraCount*vfs.BlockSize/2
 		require.LessOrEqual(t, 2*float64(storedRate)*time.Hour.Seconds(), 40e9, "the disks of two racks")
+	})
+}
+
+// The nodes hold what the loss of a machine leaves once its video is repaired. If they had no spare space, repair would
+// have stopped earlier.
+func TestRepairOfOneMachineAtTheAdmissionLimitNeverRunsOutOfSpareSpace(t *testing.T) {
+	const nodeCount, diskBytes, bucketCount = 12, 100e9, 32
+	runHarness(t, 2, nodeCount, 0, func(t *testing.T, h *harness) {
+		require.Nil(t, h.retention.setRetention(time.Hour, true))
+		h.registerRecordNodes(nodeCount, func(_ int, node *cluster.Node) { node.Capacity.DiskBytes = diskBytes })
+		for index := 0; h.putRetention(fmt.Sprint(index), 0, false) == nil; index++ {
+			require.Less(t, index, 1000)
+		}
+		h.running["capture-0"].Report.Capture.IngestBytesPerSecond = float64(h.store.load.Total.MainBytesPerSecond)
+		delete(h.running, "record-0")
+		h.advanceTime(10 * time.Second)
+		storedBytes := int64(findDiskSpaceLimit(h.space.getLimits()).GetUsage(h.store.load.Total)) / (nodeCount - 1)
+		for index := 1; index < nodeCount; index++ {
+			report := &cluster.RecordReport{AvailableBytes: diskBytes - storedBytes, CapacityBytes: diskBytes}
+			// The buckets end half way between the projection's steps. The newest is half full.
+			duration := placement.ComputeStoredDuration(time.Hour) / bucketCount
+			for age := time.Duration(bucketCount - 1); age >= 0; age-- {
+				end := h.clock.Now().Add(-age*duration - duration/2)
+				report.Usage = append(report.Usage, cluster.UsageBucket{End: end, Bytes: storedBytes / bucketCount})
+			}
+			report.Usage = append(report.Usage, cluster.UsageBucket{End: h.clock.Now(), Bytes: storedBytes / bucketCount / 2})
+			h.running[fmt.Sprint("record-", index)].Report.Record = report
+		}
+		h.advanceTime(2 * time.Second)
+		for _, target := range h.space.listRepairTargets() {
+			require.Greater(t, target.AvailableBytes-target.ReservedBytes, int64(diskBytes/100), "repair leaves 1%% by itself")
+		}
 	})
 }

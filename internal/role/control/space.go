@@ -43,7 +43,7 @@ func (e *spaceEstimator) listRecordReports() map[string]*cluster.RecordReport {
 
 // listStayingUsage returns the unexpired video of the record nodes that are up. It omits decommissioning
 // nodes, whose video counts where it is copied to.
-func (e *spaceEstimator) listStayingUsage() []cluster.UsageBucket {
+func (e *spaceEstimator) listStayingUsage() []usageBucket {
 	return e.listUsage(e.listStayingReports(), e.store.header.Settings.ExpiryTime)
 }
 
@@ -53,14 +53,30 @@ func (e *spaceEstimator) listStayingReports() map[string]*cluster.RecordReport {
 	return reports
 }
 
+// usageBucket is video whose volumes end within duration before End.
+type usageBucket struct {
+	cluster.UsageBucket
+	duration time.Duration
+}
+
+// getBucketDuration returns the time since the previous bucket of the same series. The first takes that of the second.
+func getBucketDuration(usage []cluster.UsageBucket, index int) time.Duration {
+	if index == 0 || usage[index-1].OwnRetention != usage[index].OwnRetention {
+		if index++; index == len(usage) || usage[index-1].OwnRetention != usage[index].OwnRetention {
+			return 0
+		}
+	}
+	return max(usage[index].End.Sub(usage[index-1].End), 0)
+}
+
 // listUsage returns the video of reports that is unexpired, or has the cluster's retention and ends after start.
 func (e *spaceEstimator) listUsage(reports map[string]*cluster.RecordReport,
-	start clock.Time) (buckets []cluster.UsageBucket) {
+	start clock.Time) (buckets []usageBucket) {
 	settings := &e.store.header.Settings
 	for _, report := range reports {
-		for _, bucket := range report.Usage {
+		for index, bucket := range report.Usage {
 			if own := bucket.OwnRetention; own == 0 && bucket.End > start || own != 0 && bucket.End > settings.GetOwnExpiryTime(own) {
-				buckets = append(buckets, bucket)
+				buckets = append(buckets, usageBucket{bucket, getBucketDuration(report.Usage, index)})
 			}
 		}
 	}

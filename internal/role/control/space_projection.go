@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -29,8 +30,12 @@ type diskSpaceState struct {
 	reservedBytes, availableBytes map[string]int64
 }
 
-// projectSpace multiplies every retention by retentionScale.
-func (e *spaceEstimator) projectSpace(usage []cluster.UsageBucket, clusterRetention time.Duration,
+// maxBucketSteps bounds the time over which a bucket expires, since a node may have stored nothing in most of its duration.
+const maxBucketSteps = 2
+
+// projectSpace multiplies every retention by retentionScale. Each bucket expires evenly over its duration: a node's
+// capacity already leaves out the volume that is partly expired.
+func (e *spaceEstimator) projectSpace(usage []usageBucket, clusterRetention time.Duration,
 	retentionScale float64) spaceProjection {
 	projection := spaceProjection{
 		getStoredDuration: func(ownRetention time.Duration) time.Duration {
@@ -45,8 +50,13 @@ func (e *spaceEstimator) projectSpace(usage []cluster.UsageBucket, clusterRetent
 			if projection.remainingBytes[bucket.OwnRetention] == nil {
 				projection.remainingBytes[bucket.OwnRetention] = new([expiryStepCount + 1]float64)
 			}
-			lastStep := int(min(lifetime.Seconds()/storedDuration.Seconds()*expiryStepCount, expiryStepCount-1))
-			projection.remainingBytes[bucket.OwnRetention][lastStep] += float64(bucket.Bytes)
+			// Until the sums below, each step has the bytes that expire before the next one.
+			steps, stepDuration := projection.remainingBytes[bucket.OwnRetention], storedDuration.Seconds()/expiryStepCount
+			end, length := min(lifetime.Seconds()/stepDuration, expiryStepCount), min(bucket.duration.Seconds()/stepDuration, maxBucketSteps)
+			for step, laterShare := int(math.Ceil(end))-1, 0.0; step >= 0 && laterShare < 1; step-- {
+				share := min((end-float64(step))/length, 1) // which is 1 without a length
+				steps[step], laterShare = steps[step]+(share-laterShare)*float64(bucket.Bytes), share
+			}
 		}
 	}
 	for _, remainingBytes := range projection.remainingBytes {
