@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cli"
 	"github.com/faircam/faircam/internal/cli/install"
+	"github.com/faircam/faircam/internal/cli/plan"
 	"github.com/faircam/faircam/internal/cli/up"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/lab/bench"
@@ -50,6 +51,7 @@ type commandLine struct {
 	EvidenceKey cli.EvidenceKeyCommand `cmd:"" group:"Evidence" help:"Print the cluster's public key."`
 	Hold        cli.HoldCommand        `cmd:"" group:"Evidence" help:"Keep video past retention."`
 
+	Plan              plan.Command                     `cmd:"" group:"Machines" help:"Print the machines and disks that a number of cameras needs."`
 	Init              install.InitCommand              `cmd:"" group:"Machines" help:"Create a cluster on its first machine."`
 	Join              install.JoinCommand              `cmd:"" group:"Machines" help:"Add this machine to a cluster."`
 	JoinToken         install.TokenCommand             `cmd:"" group:"Machines" help:"Print a new join token, on a control machine."`

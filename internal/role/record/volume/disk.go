@@ -98,7 +98,7 @@ func (d *disk) start(space vfs.Space) {
 	s := d.store
 	d.quota = max(s.options.QuotaBytes/int64(len(s.disks)), d.usedBytes)
 	if s.options.QuotaBytes == 0 {
-		d.quota = max((d.usedBytes+space.AvailableBytes)/100*defaultQuotaPercent, MinDiskQuota)
+		d.quota = computeDefaultQuota(d.usedBytes + space.AvailableBytes)
 	}
 	d.spaceLimit = min(d.quota, d.usedBytes+space.AvailableBytes)
 	d.started, d.wasEmpty = true, len(d.volumes) == 0
@@ -118,7 +118,26 @@ func (d *disk) start(space vfs.Space) {
 
 // getFullVolumeSize returns the size of a volume on the filled disk. The caller holds Store.mutex.
 func (d *disk) getFullVolumeSize() int64 {
-	return vfs.RoundUp(min(max(d.spaceLimit, MinDiskQuota)/volumesPerQuota, maxVolumeSize))
+	return computeVolumeSize(d.spaceLimit)
+}
+
+func computeVolumeSize(spaceLimit int64) int64 {
+	return vfs.RoundUp(min(max(spaceLimit, MinDiskQuota)/volumesPerQuota, maxVolumeSize))
+}
+
+func computeDefaultQuota(diskBytes int64) int64 {
+	return max(diskBytes/100*defaultQuotaPercent, MinDiskQuota)
+}
+
+// computeCapacity returns DiskStatus.CapacityBytes.
+func computeCapacity(spaceLimit int64) int64 {
+	volumeSize := computeVolumeSize(spaceLimit)
+	return max(spaceLimit-(headroomVolumes+1)*volumeSize-min(volumeSize, preallocationStep), 0)
+}
+
+// ComputeDefaultCapacity returns the DiskStatus.CapacityBytes of an empty disk of diskBytes without Options.QuotaBytes.
+func ComputeDefaultCapacity(diskBytes int64) int64 {
+	return computeCapacity(computeDefaultQuota(diskBytes))
 }
 
 func (d *disk) runIndexer() {

@@ -77,10 +77,9 @@ func (s *Store) GetStatus() []DiskStatus {
 }
 
 func (d *disk) getStatus(now time.Time) DiskStatus {
-	volumeSize := d.getFullVolumeSize()
 	status := DiskStatus{
 		Counters: d.counters, Directory: d.directory, UsedBytes: d.usedBytes, LimitBytes: d.spaceLimit,
-		CapacityBytes: max(d.spaceLimit-(headroomVolumes+1)*volumeSize-min(volumeSize, preallocationStep), 0),
+		CapacityBytes: computeCapacity(d.spaceLimit),
 		QueuedBytes:   d.liveWriter.queuedBytes + d.repairWriter.queuedBytes,
 		VolumeCount:   len(d.volumes), CommitLatency: d.liveWriter.getRecentCommitTime(now), Failure: d.lastError,
 		WasEmpty: d.wasEmpty, RecoveredRevision: d.recoveredRevision,
