@@ -37,6 +37,9 @@ func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCou
 	for index, spec := range options.Nodes {
 		if spec.Role == cluster.RoleRecord {
 			options.Nodes[index].Args = append([]string{"--repair-delay=1s", "--disk-bandwidth=1GB"}, recordArgs...)
+			for position, argument := range options.Nodes[index].Args {
+				options.Nodes[index].Args[position] = strings.ReplaceAll(argument, "NODE_NAME", spec.Name)
+			}
 		}
 	}
 	c := &testCluster{Cluster: launchertest.StartCluster(t, options), t: t, start: time.Now()}
@@ -204,4 +207,35 @@ func (c *testCluster) watchLag(isDone func(api.Repair) bool) (maxLag float64) {
 		require.True(t, isDone(status.Storage.Repair), "%+v", status.Storage.Repair)
 	})
 	return maxLag
+}
+
+// BenchmarkRepairOnHardDisks reports what each survivor sends while it also records and receives copies.
+func BenchmarkRepairOnHardDisks(b *testing.B) {
+	const recordCount = 4
+	for _, diskCount := range []int{1, 6} {
+		b.Run(fmt.Sprintf("%d_disks", diskCount), func(b *testing.B) {
+			directory, arguments := b.TempDir(), []string{"--repair-rate=1GB"}
+			for index := range diskCount {
+				arguments = append(arguments, fmt.Sprintf("--disk=%s/NODE_NAME-%d", directory, index))
+				for node := range recordCount {
+					require.NoError(b, os.Mkdir(fmt.Sprintf("%s/record-%d-%d", directory, node, index), 0o700))
+				}
+			}
+			c := startCluster(b, launcher.Options{DiskQuota: 16e9}, recordCount, 80, 4, arguments...)
+			c.recordFor(40 * time.Second)
+			for index := 1; index < recordCount; index++ {
+				require.NoError(b, c.InjectFault(b.Context(), fmt.Sprint("record-", index), record.DiskFault,
+					vfs.Faults{SeekTime: 8 * time.Millisecond, BytesPerSecond: 200e6}))
+			}
+			c.GetNode("record-0").Kill()
+			c.watchLag(func(repair api.Repair) bool { return repair.CopiedBytes > 0 })
+			start, copiedBytes := time.Now(), int64(0)
+			b.ReportMetric(c.watchLag(func(repair api.Repair) bool {
+				copiedBytes = max(copiedBytes, repair.CopiedBytes)
+				return repair.PendingBytes < 1e6
+			}), "lag-during-ms")
+			b.ReportMetric(float64(copiedBytes)/1e6, "copied-MB")
+			b.ReportMetric(time.Since(start).Seconds(), "repair-s")
+		})
+	}
 }

@@ -82,7 +82,7 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 		env.Close()
 		_ = store.Close()
 	}, false}
-	c.t.Cleanup(func() { member.stop() })
+	c.t.Cleanup(func() { member.stop(); member.repairer.inventoryClient.Close() })
 	c.updateNode(name, func(n *cluster.Node) {
 		c.members[name] = member
 		*n = cluster.Node{Name: name, Machine: name, Address: env.Config.Advertise, State: cluster.NodeActive}

@@ -212,10 +212,8 @@ func (r *Repairer) buildQueries(epochs []*EpochInventory) []inventoryQuery {
 	return queries
 }
 
-// queryMembers asks all members in parallel. The connections last only for these calls, so an idle node keeps none.
+// queryMembers asks all members in parallel.
 func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][]*EpochInventory) (failures error) {
-	client := r.Client.Clone()
-	defer client.Close()
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	failingSince := map[string]time.Time{}
@@ -229,7 +227,7 @@ func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][
 			continue
 		}
 		calls.Go(func() {
-			answers, err := fetchInventories(ctx, client, member.Address, r.buildQueries(epochs))
+			answers, err := fetchInventories(ctx, r.inventoryClient, member.Address, r.buildQueries(epochs))
 			if err == nil {
 				for index, e := range epochs {
 					e.findMember(name).setAnswer(answers[index])

@@ -77,11 +77,13 @@ type Config struct {
 // Repairer is one record node's part of repair.
 type Repairer struct {
 	Config
-	sendLimiter    *rate.Limiter
-	receiveLimiter *rate.Limiter
-	receiveWindow  *semaphore.Weighted
-	roundRequests  chan struct{}
-	logLimiter     rate.Sometimes
+	// inventoryClient keeps its connections between rounds. Other calls do not queue behind its large replies.
+	inventoryClient *rpc.Client
+	sendLimiter     *rate.Limiter
+	receiveLimiter  *rate.Limiter
+	receiveWindow   *semaphore.Weighted
+	roundRequests   chan struct{}
+	logLimiter      rate.Sometimes
 	// evacuationLimiter bounds the rounds that received copies start. The round that follows a requested one covers the rest.
 	evacuationLimiter rate.Sometimes
 	progress          progress
@@ -101,7 +103,7 @@ func New(server *rpc.Server, config Config) *Repairer {
 	limit := rate.Limit(cmp.Or(config.BytesPerSecond, float64(rate.Inf)))
 	r := &Repairer{
 		Config: config, sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
-		receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
+		inventoryClient: config.Client.Clone(), receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
 	r.reservation.refresh.Interval, r.evacuationLimiter.Interval = callTimeout, maxRetryInterval
@@ -122,6 +124,7 @@ func (r *Repairer) RequestRound() {
 
 // Run repairs until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
+	defer r.inventoryClient.Close()
 	var notifier sync.WaitGroup
 	defer notifier.Wait()
 	notifier.Go(func() { r.announceLosses(ctx) })

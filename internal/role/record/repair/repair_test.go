@@ -189,7 +189,7 @@ func TestReceiverRefusesTamperedMisplacedAndExpiredSegments(t *testing.T) {
 			conn, err := copyProtocol.Dial(t.Context(), env.Client, c.members["b"].env.Config.Advertise)
 			require.NoError(t, err)
 			require.NoError(t, writeFrame(conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes))
-			require.ErrorContains(t, finishJob(conn), message)
+			require.ErrorContains(t, finishStream(conn), message)
 			require.NoError(t, conn.Close())
 		}
 		require.Zero(t, c.members["b"].store.GetStatus()[0].WrittenSegments)

@@ -15,10 +15,12 @@ func TestOnlyHeldVideoIsCopiedIntoTheSpaceThatRecordingNeeds(t *testing.T) {
 		c.putCamera("camera", 20, fourNodes, cluster.Hold{Interval: c.getInterval(1, 5)})
 		c.storeRange("camera", 1, 20, "a")
 		source := c.members["a"].repairer
-		require.ErrorContains(t, source.sendCopies(t.Context(), Job{
+		work := &round{Repairer: source, jobs: []Job{{
 			Span: Span{10, 11}, Camera: "camera", Epoch: 1,
 			Destination: cluster.RepairTarget{Name: "b", Address: c.nodes["b"].Address},
-		}), errSpaceReserved.Error())
+		}}}
+		require.False(t, work.runJobs(t.Context()))
+		require.ErrorContains(t, work.firstFailure, errSpaceReserved.Error())
 		c.startRepair(fourNodes...)
 		time.Sleep(time.Minute)
 		copies := c.countCopies("camera")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -16,10 +15,9 @@ import (
 )
 
 const (
-	// A round starts no job after maxRoundTime, so that it acts on recent inventories.
+	// A round starts no read after maxRoundTime, so that it acts on recent inventories.
 	maxRoundTime = 10 * time.Second
-	// The limits on concurrent copy jobs and concurrent calls to the control plane.
-	maxConcurrentJobs    = 4
+	// maxConcurrentChanges bounds the calls to the control plane.
 	maxConcurrentChanges = 16
 )
 
@@ -143,47 +141,23 @@ func (r *round) planEpoch(ctx context.Context, camera *cluster.Camera, inventory
 	return PlanEpoch(inventory, r.targets), nil
 }
 
-// runLimited calls run for each item that can start within maxRoundTime, and records the failures.
-func runLimited[T any](ctx context.Context, r *round, items []T, limit int, run func(T) error) (hasSucceeded bool) {
-	var workers errgroup.Group
-	var successCount atomic.Int64
-	workers.SetLimit(limit)
+// leaveNodesets makes the calls that can start within maxRoundTime.
+func (r *round) leaveNodesets(ctx context.Context) {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentChanges)
 	deadline := time.Now().Add(maxRoundTime)
-	for _, item := range items {
+	for _, id := range r.epochsToLeave {
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			break
 		}
-		workers.Go(func() error {
-			err := run(item)
-			r.recordFailure(err)
-			if err == nil {
-				successCount.Add(1)
+		calls.Go(func() error {
+			callContext, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			if _, err := r.Control.ShrinkNodeset(callContext, id.Camera, id.Epoch, r.Name); err != nil {
+				r.recordFailure(fmt.Errorf("leave the nodeset of epoch %d of camera %q: %w", id.Epoch, id.Camera, err))
 			}
 			return nil
 		})
 	}
-	_ = workers.Wait() // Every worker returns nil.
-	return successCount.Load() > 0
-}
-
-func (r *round) leaveNodesets(ctx context.Context) {
-	runLimited(ctx, r, r.epochsToLeave, maxConcurrentChanges, func(id epochID) error {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		if _, err := r.Control.ShrinkNodeset(callContext, id.Camera, id.Epoch, r.Name); err != nil {
-			return fmt.Errorf("leave the nodeset of epoch %d of camera %q: %w", id.Epoch, id.Camera, err)
-		}
-		return nil
-	})
-}
-
-func (r *round) runJobs(ctx context.Context) (hasProgressed bool) {
-	SortJobs(r.jobs)
-	return runLimited(ctx, r, r.jobs, maxConcurrentJobs, func(job Job) error {
-		if err := r.sendCopies(ctx, job); err != nil {
-			return fmt.Errorf("copy segments %d to %d of epoch %d of camera %q to node %q: %w", job.First, job.End-1,
-				job.Epoch, job.Camera, job.Destination.Name, err)
-		}
-		return nil
-	})
+	_ = calls.Wait() // Every call returns nil.
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// copyProtocol carries one job: any number of segment frames and an end frame, answered by one result.
+// copyProtocol carries any number of segment frames and an end frame, answered by one result.
 const copyProtocol rpc.Protocol = "repair/1"
 
 const (
@@ -32,37 +32,9 @@ const (
 	burstBytes   = 1 << 20
 	// receiveWindowBytes bounds the received segments that are not yet durable, over all senders. A
 	// segment counts as at least minSegmentWeight, which bounds their number too.
-	receiveWindowBytes = 16 << 20
+	receiveWindowBytes = 32 << 20
 	minSegmentWeight   = 128 << 10
 )
-
-var errUnreadable = errors.New("the local copy is unreadable")
-
-// sendCopies runs one job. An unreadable segment does not stop the later ones.
-func (r *Repairer) sendCopies(ctx context.Context, job Job) error {
-	callContext, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if !r.isMember(job.Destination.Name, job.Camera, job.Epoch) {
-		if _, err := r.Control.ExtendNodeset(callContext, job.Camera, job.Epoch, job.Destination.Name); err != nil {
-			return err
-		}
-	}
-	conn, err := copyProtocol.Dial(callContext, r.Client, job.Destination.Address)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	var readFailure error
-	for sequence := job.First; sequence < job.End; sequence++ {
-		if err := r.sendSegment(ctx, conn, job, sequence); errors.Is(err, errUnreadable) {
-			readFailure = err
-		} else if err != nil {
-			return err
-		}
-	}
-	return errors.Join(readFailure, finishJob(conn))
-}
 
 func (r *Repairer) isMember(name, cameraID string, epochNumber uint32) bool {
 	camera, _ := r.Control.GetCamera(cameraID)
@@ -70,46 +42,11 @@ func (r *Repairer) isMember(name, cameraID string, epochNumber uint32) bool {
 	return slices.Contains(epoch.Nodeset, name)
 }
 
-func (r *Repairer) sendSegment(ctx context.Context, conn *rpc.FrameConn, job Job, sequence uint64) error {
-	readContext, cancel := context.WithTimeout(ctx, frameTimeout)
-	defer cancel()
-	item, err := r.Store.ReadForRepair(readContext, job.Camera, job.Epoch, sequence)
-	if volume.IsDiskError(readContext, err) {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
-	} else if err != nil {
-		return err
-	}
-	defer item.Body.Release()
-	if err := waitForBytes(ctx, r.sendLimiter, len(item.Body.Bytes)); err != nil {
-		return err
-	}
-	if err := writeFrame(conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes); err != nil {
-		return err
-	}
-	r.progress.recordCopy(int64(len(item.Body.Bytes)), job.Urgency)
-	return nil
-}
-
 func waitForBytes(ctx context.Context, limiter *rate.Limiter, size int) (err error) {
 	for ; size > 0 && err == nil; size -= burstBytes {
 		err = limiter.WaitN(ctx, min(size, burstBytes))
 	}
 	return err
-}
-
-func finishJob(conn *rpc.FrameConn) error {
-	if err := writeFrame(conn, frameEnd); err != nil {
-		return err
-	}
-	kind, message, err := readFrame(conn)
-	if err != nil {
-		return err
-	}
-	defer message.Release()
-	if kind != frameResult || len(message.Bytes) > 0 {
-		return fmt.Errorf("destination refused: %s", message.Bytes)
-	}
-	return nil
 }
 
 func writeFrame(conn *rpc.FrameConn, kind byte, parts ...[]byte) error {
@@ -124,7 +61,7 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 	return conn.ReadFrame()
 }
 
-// receiveCopies stores the segments of one job. A refused segment does not stop the later ones.
+// receiveCopies stores the segments of one stream. A refused segment does not stop the later ones.
 func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
 	var pending sync.WaitGroup
 	var firstFailure atomic.Value

@@ -85,7 +85,7 @@ func TestTailCacheHidesNoCorruption(t *testing.T) {
 		}
 		_, err := f.Read(t.Context(), "a", testEpoch, 2)
 		require.ErrorIs(t, err, segment.ErrCorrupt, "a second read uses the disk")
-		_, err = f.ReadForRepair(t.Context(), "a", testEpoch, 3)
+		_, err = f.findAndRead(t.Context(), streamKey{"a", testEpoch}, 3, classRepair)
 		require.ErrorIs(t, err, segment.ErrCorrupt)
 		f.disks[0].scrubVolume(f.disks[0].listVolumes()[0], new(int64(1<<30)))
 		_, err = f.Read(t.Context(), "a", testEpoch, 4)

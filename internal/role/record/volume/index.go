@@ -172,22 +172,24 @@ func (s *Store) unlinkVolume(v *volume) {
 // addEntries indexes durable segments of a volume that has no index file yet.
 func (s *Store) addEntries(v *volume, entries []entry) {
 	if v.lastExtents == nil {
-		v.lastExtents = map[streamKey]*extent{}
+		v.lastExtents = map[segmentKey]*extent{}
 	}
 	for _, added := range entries {
 		header := added.header
 		key := streamKey{header.Camera, header.Epoch}
-		last := v.lastExtents[key]
-		if last != nil && last.length < maxExtentLength && last.getLast()+1 == header.Sequence && last.end == header.Start &&
+		last, next := v.lastExtents[segmentKey{key, header.Sequence}], segmentKey{key, header.Sequence + 1}
+		delete(v.lastExtents, segmentKey{key, header.Sequence})
+		if last != nil && last.length < maxExtentLength && last.end == header.Start &&
 			last.isUnverified == header.IsUnverified {
 			*last.entries = append(*last.entries, added)
 			last.length, last.end, last.bytes = last.length+1, header.End, last.bytes+added.size
+			v.lastExtents[next] = last
 			s.extendBounds(last, header.Watermark)
 			continue
 		}
 		created := []entry{added}
 		last = summarizeEntries(created)
-		last.entries, v.lastExtents[key] = &created, last
+		last.entries, v.lastExtents[next] = &created, last
 		s.linkExtent(v, key, last, header.Watermark)
 	}
 	v.segmentCount += len(entries)
@@ -229,7 +231,7 @@ func (s *Store) splitExtent(original *extent, entries []entry, sequence uint64, 
 	v, t := original.volume, original.stream
 	s.unlinkExtent(original)
 	v.extents = slices.DeleteFunc(v.extents, func(other *extent) bool { return other == original })
-	delete(v.lastExtents, t.streamKey)
+	delete(v.lastExtents, segmentKey{t.streamKey, original.getLast() + 1})
 	position := sequence - original.first
 	for index, part := range [][]entry{entries[:position], entries[position : position+1], entries[position+1:]} {
 		if isDamaged := index == 1; len(part) > 0 && (!isDamaged || !isCorrupt) {

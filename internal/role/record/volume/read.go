@@ -41,12 +41,6 @@ func (s *Store) Read(ctx context.Context, camera string, epoch uint32, sequence 
 	return s.findAndRead(ctx, key, sequence, classPlayback)
 }
 
-// ReadForRepair is Read with the repair share of the disk. It always reads the disk.
-func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment,
-	error) {
-	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classRepair)
-}
-
 func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64, class ioClass) (item segment.Segment,
 	err error) {
 	var failed *extent // After one failure, another local copy is tried if there is one.
@@ -99,6 +93,18 @@ func (s *Store) readSegment(ctx context.Context, located locatedSegment, class i
 		return segment.Segment{}, err
 	}
 	return segment.Segment{Header: stored.header, Body: body}, nil
+}
+
+// readVolumeRange reads with the repair share of the disk, and verifies nothing.
+func (d *disk) readVolumeRange(ctx context.Context, v *volume, offset, size int64) (*bufferpool.Buffer, error) {
+	return runScheduled(ctx, d.ioScheduler, classRepair, "", size, func() (*bufferpool.Buffer, error) {
+		file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Direct)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return readRange(file, offset, size)
+	})
 }
 
 // IsDiskError reports whether a read has failed for another reason than cancellation or overload, which say nothing

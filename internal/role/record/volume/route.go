@@ -19,11 +19,17 @@ const activeDiskBytesPerSecond = 40e6
 type routeKey struct {
 	camera   string
 	isRepair bool
+	// block is set for repaired copies, of which each extent can go to another disk.
+	block uint64
 }
 
 // routeWrite returns the writer for a segment. Like every function in this file, it is called under Store.mutex.
 func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
-	key, size := routeKey{pending.Camera, pending.isRepair}, int64(len(pending.Body.Bytes))
+	key, size := routeKey{camera: pending.Camera}, int64(len(pending.Body.Bytes))
+	compareLoad := compareLiveLoad
+	if pending.isRepair {
+		key.isRepair, key.block, compareLoad = true, pending.Sequence/maxExtentLength, compareRepairLoad
+	}
 	hasSpace := func(w *writer) bool { return w.disk.getAvailableBytes() >= size }
 	current := s.routes[key]
 	if current != nil && current.disk.isPreferred(now) && hasSpace(current) {
@@ -81,9 +87,15 @@ func (s *Store) requestEviction(writers []*writer, pending *write, now time.Time
 	return selected, nil
 }
 
-// compareLoad orders writers that are in use and below activeDiskBytesPerSecond first, then those of idle disks, and
+// compareRepairLoad orders idle writers first, and then those whose disk has less live video.
+func compareRepairLoad(a, b *writer) int {
+	return cmp.Or(cmp.Compare(a.queuedBytes, b.queuedBytes), compareTrueFirst(a.inFlight == nil, b.inFlight == nil),
+		cmp.Compare(a.disk.liveWriter.routedBytesPerSecond, b.disk.liveWriter.routedBytesPerSecond))
+}
+
+// compareLiveLoad orders writers that are in use and below activeDiskBytesPerSecond first, then those of idle disks, and
 // then the others by their disk's rate.
-func compareLoad(a, b *writer) int {
+func compareLiveLoad(a, b *writer) int {
 	hasSpareRate := func(w *writer) bool {
 		return w.routedBytesPerSecond > 0 && w.routedBytesPerSecond < activeDiskBytesPerSecond
 	}

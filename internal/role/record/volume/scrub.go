@@ -8,7 +8,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -103,14 +102,7 @@ func (d *disk) scrubVolume(v *volume, budget *int64) {
 // known to be intact.
 func (d *disk) listSuspectSegments(v *volume, segments []locatedSegment, size int64) []locatedSegment {
 	start := segments[0].entry.offset
-	data, err := runScheduled(d.store.ctx, d.ioScheduler, classRepair, "", size, func() (*bufferpool.Buffer, error) {
-		file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Direct)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		return readRange(file, start, size)
-	})
+	data, err := d.readVolumeRange(d.store.ctx, v, start, size)
 	if err != nil {
 		return segments
 	}

@@ -50,7 +50,7 @@ type volume struct {
 	indexSize     int64
 	interval      clock.Interval
 	extents       []*extent
-	lastExtents   map[streamKey]*extent // the extents that an append can extend
+	lastExtents   map[segmentKey]*extent // the extents that an append can extend, by the segment that would
 	segmentCount  int
 	parts         []volumePart // caches listParts
 	// uncheckpointedBatches counts the batches after checkpointOffset, which recovery has to scan.
