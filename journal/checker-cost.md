@@ -1,0 +1,72 @@
+# A cheaper checker, and evaluation in the shards
+
+## Problem
+
+Verifying a camera cost 2.7 millicores, against 4.7 for recording it. One host could not verify 6,000 cameras, the saved run of 6,000 on
+separate machines was 270 MB, and nine simulators that were under a second late voided that run. The aim was a fifth of the cost.
+**It was missed: the cost is about 0.6 of what it was.**
+
+A profile of the first gateway at 640 cameras gave about 0.3 cores to reads, 0.2 to listings and 0.1 to live events. Comparing
+the frames, the only work that must be done, was 5% of the checker.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Verify the bytes of 5% of the cameras | Rejected: less strict. |
+| One request for a list of IDs | Rejected on paper. It saves a listing, but the audit log needs the interval before the first byte, and users think in times. |
+| `segments.tar` for an interval | Chosen. Entries have lengths, so nothing scans for a multipart boundary, and `tar x` opens it. |
+| Audit a large run every 20 s at most, not every 5 | Chosen. Runs of up to 200 cameras keep 5 s. |
+| Live events from one gateway if no entry or playback can affect it | Chosen. A second source only hides a late first one. |
+| Send bulk events at most every 10 ms | Chosen. The stream's goroutine fell from 0.056 to 0.029 cores; the total did not show it. It adds about 5 ms to each measured lag. |
+| One more gateway for each 2,000 cameras of an observer | Chosen, for validity. It costs about 0.5 cores at 6,000. |
+
+The newest segment of each audit is still read by its ID, and an acknowledgement brings an audit that is almost due forward. That keeps the test that
+a segment is listed and readable at once, but for one segment in each period and no longer for all. If a range fails, its
+segments are read by ID. If it succeeds without an unexpired segment, that is `segment_lost`.
+
+## Measurements
+
+Cores of the checker and three gateways together, with 640 cameras of 0.05 Mbit/s on 16 machines and no fault. Idle gateways take 0.09. The first three changes were measured only together.
+
+| CPUs | before | after |
+| --- | --- | --- |
+| 8, otherwise idle | 1.33 | 0.77; 0.84 with the 10 ms batches |
+| 16, crowded, alternating | 1.15, 0.75, 0.52 (invalid: 3,829 unread) | 0.70, 0.63, 0.78 |
+
+`metro-local.yaml`, 6,000 cameras on a VM of 32 cores, of which 26 to 29 were busy. The first two rows alternated.
+
+| version | checker and gateways, cores | segments that expired unread | verdicts |
+| --- | --- | --- | --- |
+| before | did not start, 5.0, 5.6 | -, 57,018, 10,702 | none valid |
+| ranges | 4.0, 4.2, 5.2 | 120,676, 22,366, 0 | one valid, and it passed |
+| ranges on three gateways | 6.0, 5.5, 5.8 | 0, 359, 0 | one valid, with one `wrong_gap_cause` |
+
+The valid runs were those in which the hypervisor took least: 1 to 2.4% of the CPU, against 10% in the last two invalid ones. In those, the first gateway's machine had 8 to 9
+cores' worth of threads waiting, and segment events were up to 7 s late.
+
+## Wrong guesses
+
+- That 2.7 millicores would hold at 6,000 cameras. A starved process batches its wakeups and skips reads, so the old checker took under one
+  millicore there, and the new one spends as much on doing all the reads.
+- That reads were the rest. After the ranges the profile is flat: a goroutine wakeup or system call for each of a segment's hops, between record node and gateway and in
+  its event, and the JSON of events. A fifth needs one replica request for a range, and one event for many segments.
+- A pause after every batch of events would have capped a stream at 25,600 events a second, since a drain takes 256. A large drain now has no pause.
+
+## Evaluation in the shards
+
+[The first design](checker.md) sent all observations to one judge. Now the coordinator sends the faults and the simulators' log after the run, and each shard judges its
+cameras and reduces its consumers' deliveries to a few times for each intrusion. A camera that no shard covers has recorded nothing, and a missing receipt is a missed delivery, so a lost part cannot pass.
+
+With synthetic observations of 6,000 cameras, 230 s, 42,000 intrusions and 198 consumers in 36 shards, the shards send 19 MB instead of 239, and the
+merged result is 8.3 MB. A shard takes 0.65 s, and the coordinator 0.4 s. Most of that size is alerts and receipts. The price is that a saved run cannot be judged with other fault
+times, so shards also send their observations with `--save-observations`, or when an external fault missed its time.
+
+## Late simulators
+
+A late simulator's cameras get the exemption of a `backlog` fault: from 250 ms before the delay until as long again, up to 3 s, and one GOP after it. The 3 s of every camera fault were
+rejected, because nothing reconnects after half a second. The limit of 0.5% counts the whole exemption, and not just the delay.
+
+## Power loss and link delay
+
+`kill` sends resets and `pause` still acknowledges packets. `silent` first drops the machine's packets in its namespace. A link delay was not built: the test kernel has no `netem`.
