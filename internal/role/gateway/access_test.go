@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -104,12 +105,12 @@ func TestEveryRouteRefusesMissingTokensWrongRolesAndOtherSites(t *testing.T) {
 	}
 	operatorOfAllSites := f.createToken("operator").Token
 
-	for _, operation := range listDocumentedOperations(f) {
+	checkOperation := func(operation documentedOperation) {
 		name, level, ownPath := operation.OperationID, operation.getExpectedLevel(),
 			operation.buildPath("east-platform", ownAlert)
 		getStatus := func(token, path string) int { return f.send(token, operation.method, path, "").status }
 		if accessLevels[level] == "public" {
-			continue
+			return
 		}
 		for _, token := range []string{"", "wrong", revoked.Token} {
 			assert.Equal(t, http.StatusUnauthorized, getStatus(token, ownPath), "%s with token %q", name, token)
@@ -133,6 +134,11 @@ func TestEveryRouteRefusesMissingTokensWrongRolesAndOtherSites(t *testing.T) {
 		}
 		assert.NotContains(t, f.send(tokens["admin"], operation.method, ownPath+"?site=west", "").body, otherCamera, name)
 	}
+	var checks sync.WaitGroup // Most of the time is that for which live and export routes wait for video.
+	for _, operation := range listDocumentedOperations(f) {
+		checks.Go(func() { checkOperation(operation) })
+	}
+	checks.Wait()
 }
 
 func TestAdminOfOneSiteCannotMoveCamerasAcrossSites(t *testing.T) {
