@@ -98,9 +98,19 @@ type ReplayRequest struct {
 	GroupVersion int64                    `cbor:"GroupVersion,omitempty"`
 	Sources      map[string]PositionRange `cbor:"Sources"`
 	Others       PositionRange            `cbor:"Others"` // applies to the sources that Sources omits
+	// Selection lets a store omit other events without reading them. A store before cluster.FormatVersion3 ignores it.
+	Selection *ReplaySelection `cbor:"Selection,omitempty"`
 	// LastPosition and LastSource are those of the previous page's last record.
 	LastPosition clock.Time `cbor:"LastPosition"`
 	LastSource   string     `cbor:"LastSource"`
+}
+
+// ReplaySelection selects the few events of some types and cameras in a replay.
+type ReplaySelection struct {
+	Types        []cluster.EventType `cbor:"Types"`
+	CameraPrefix string              `cbor:"CameraPrefix"`
+	// Through is the highest position that one call examines. Client.Replay sets it.
+	Through clock.Time `cbor:"Through"`
 }
 
 // ReadResponse is one store's part of a result.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
@@ -18,6 +19,11 @@ const (
 	maxPageSize     = 10000
 	// An alert is on the feed before it is stored, so a lookup that finds nothing is repeated.
 	lookupAttemptCount = 3
+	// selectionWindow bounds the positions that one call of a selective replay examines, since its page may never fill.
+	// At 1,000 events a second, that takes about a second.
+	selectionWindow = time.Hour
+	// maxSelectionAge exceeds every retention of events.
+	maxSelectionAge = time.Duration(cluster.MaxRetention) + 24*time.Hour
 )
 
 // Key is an event's position in query order.
@@ -174,6 +180,33 @@ func (c *Client) GetAlert(ctx context.Context, id string) (cluster.Event, error)
 // isComplete is false for a page that may lack events; Replay then ends with an error.
 func (c *Client) Replay(ctx context.Context, request *ReplayRequest,
 	receive func(records []Record, isComplete bool) bool) error {
+	if request.Selection == nil {
+		return c.replayPages(ctx, request, receive)
+	}
+	positions := request.Others
+	for _, source := range request.Sources {
+		if source.After < source.Through {
+			positions = PositionRange{After: min(positions.After, source.After), Through: max(positions.Through, source.Through)}
+		}
+	}
+	request.LastPosition = max(request.LastPosition, positions.After, positions.Through.Add(-maxSelectionAge))
+	for isContinued := true; isContinued && request.LastPosition <= positions.Through; {
+		// Calls to the members beyond the quorum can still be reading the previous selection.
+		window := *request.Selection
+		window.Through = request.LastPosition.Add(selectionWindow)
+		request.Selection = &window
+		if err := c.replayPages(ctx, request, func(records []Record, isComplete bool) bool {
+			isContinued = receive(records, isComplete)
+			return isContinued
+		}); err != nil {
+			return err
+		}
+		request.LastPosition, request.LastSource = window.Through+1, ""
+	}
+	return nil
+}
+
+func (c *Client) replayPages(ctx context.Context, request *ReplayRequest, receive func([]Record, bool) bool) error {
 	for {
 		responses, err := readQuorum(ctx, c, ReplayMethod, func(group *cluster.EventGroup) ReplayRequest {
 			request.GroupVersion = group.Version

@@ -36,6 +36,9 @@ func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 		Sources: map[string]eventlog.PositionRange{}, Others: eventlog.PositionRange{After: start.getOldestPosition(),
 			Through: f.startTime},
 	}
+	if subscription.cameraPrefix != "" { // A hub has one such subscription for each cell.
+		request.Selection = &eventlog.ReplaySelection{Types: subscription.types, CameraPrefix: subscription.cameraPrefix}
+	}
 	needsStores := request.Others.After < request.Others.Through
 	var newestJoin clock.Time
 	for name, source := range f.sources {
@@ -56,7 +59,8 @@ func (f *Feed) startReplay(subscription *Subscription, start cursor) {
 }
 
 // replayStored closes replayed only after it has sent every event that request selects. For the sources in
-// pendingRanges it also sends those that the filter excludes, which complete the chain of positions.
+// pendingRanges it also sends those that the filter excludes, which complete the chain of positions. Without them, as in
+// a selective replay, such a range ends only once it has been read.
 func (f *Feed) replayStored(ctx context.Context, request eventlog.ReplayRequest, progress cursor,
 	pendingRanges map[string]*pendingRange, replayed chan<- queuedRecord, subscription *Subscription) {
 	orderingTimer := time.AfterFunc(maxOrderingDelay, func() {

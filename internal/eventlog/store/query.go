@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -272,9 +273,15 @@ func (r *reader) replayRecords(request eventlog.ReplayRequest) (response eventlo
 		if len(entries) > replayPageSize {
 			positions.Through = min(positions.Through, entries[replayPageSize].position)
 		}
+		if request.Selection != nil {
+			positions.Through = min(positions.Through, request.Selection.Through)
+		}
 		prefix, previousCount := makeReplayPrefix(source), len(entries)
 		lower, upper := prefix.addTime(max(positions.After, pageStart)), prefix.addTime(positions.Through)
 		err := r.scanRange(lower.getSuccessor(), upper.getSuccessor(), false, func(key, recordKey []byte) error {
+			if request.Selection != nil && !isSelected(request.Selection, recordKey) {
+				return nil
+			}
 			entries = append(entries, entry{decodeTime(key[len(prefix):]), slices.Clone(recordKey)})
 			if len(entries)-previousCount > replayPageSize {
 				return errStopScan
@@ -298,6 +305,12 @@ func (r *reader) replayRecords(request eventlog.ReplayRequest) (response eventlo
 		}
 	}
 	return response, nil
+}
+
+func isSelected(selection *eventlog.ReplaySelection, recordKey []byte) bool {
+	eventType, suffix, _ := bytes.Cut(recordKey[1:], []byte{0})
+	return slices.ContainsFunc(selection.Types, func(selected cluster.EventType) bool { return string(selected) == string(eventType) }) &&
+		strings.HasPrefix(string(suffix[encodedTimeSize:]), selection.CameraPrefix)
 }
 
 // listReplaySources returns the sorted sources that request can select, with one seek for each that it omits.
