@@ -24,6 +24,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The memory of a capture node that cannot send](capture-memory.md)
 - [Capture time](capture-time.md)
 - [Storing every frame, and marking what is unknown](unverified-video.md)
+- [One author of gap causes](gap-observations.md)
 - [Deriving gaps and their causes](gap-causes.md)
 - [Finding a camera's gap events](gap-event-location.md)
 - [Joins are proved or listed](joins.md)

@@ -170,6 +170,9 @@ type Epoch struct {
 	Import bool `cbor:"5,keyasint,omitempty"`
 	// Outdated asks the writer to continue in a new epoch, which gets a better nodeset.
 	Outdated bool `cbor:"7,keyasint,omitempty"`
+	// MoveReason is that of the unplanned move by which the previous writer lost the camera to Owner. It is empty for any
+	// other epoch, and before FormatVersion3.
+	MoveReason MoveReason `cbor:"15,keyasint,omitempty"`
 	// IsPlanned is true when the previous writer was running and not isolated, as in a drain.
 	IsPlanned bool        `cbor:"9,keyasint,omitempty"`
 	Format    EpochFormat `cbor:"11,keyasint,omitempty"`

@@ -104,8 +104,8 @@ type Gap struct {
 	Cause   GapCause   `cbor:"Cause"`
 	Message string     `cbor:"Message"`
 	End     clock.Time `cbor:"End"`
-	// IsConfirmed is true when a second capture node had the same gap, or the owner's session had recovered before the
-	// camera moved. The gap is then not the owner's fault.
+	// IsConfirmed is true if the gap is not the fault of the node that observed it: that node received its other cameras
+	// as well as its peers did, the camera answered it, or a second node had the same gap.
 	IsConfirmed bool `cbor:"IsConfirmed,omitempty"`
 	// Node is the capture node whose session had the gap, or empty if that is unknown.
 	Node string `cbor:"Node,omitempty"`

@@ -30,6 +30,17 @@ const (
 	CauseCameraRemoved GapCause = "camera_removed"
 )
 
+// IsCameraFault reports whether c is on the camera's side.
+func (c GapCause) IsCameraFault() bool {
+	return c.IsConnectionFailure() || c == CauseAuthenticationFailed || c == CauseUnsupportedStream || c == CauseOverRate ||
+		c == CauseCorruptStream
+}
+
+// IsConnectionFailure reports whether c is a symptom that a capture node's own link or CPU can also cause.
+func (c GapCause) IsConnectionFailure() bool {
+	return c == CauseCameraUnreachable || c == CauseCameraStalled
+}
+
 // GapNodeSeparator precedes Gap.Node in the ID of a gap event, because the index of stored gaps lacks that field.
 const GapNodeSeparator = "@"
 

@@ -20,6 +20,9 @@ const (
 // owner's first frame has its cause in the cluster and not in the camera.
 func (r MoveReason) IsPlanned() bool { return r == MoveDrain || r == MoveRebalance }
 
+// IsSlowOwner reports whether the previous owner was running, and too slow for its cameras.
+func (r MoveReason) IsSlowOwner() bool { return r == MoveOwnerFailing || r == MoveStorageLate }
+
 // Move is one change of a camera's owner.
 type Move struct {
 	From   string     `cbor:"1,keyasint"`

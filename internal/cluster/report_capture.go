@@ -13,6 +13,9 @@ type CaptureReport struct {
 	// Sessions has an entry for each camera of which the node is the Standby or the Candidate, and for each other
 	// camera whose ReceiveDelay or StorageWait exceeds MaxTimelyDelay. An omitted camera is timely.
 	Sessions []SessionReport `cbor:"Sessions,omitempty"`
+	// LateShare is the share of the cameras that the node receives, in any role, whose ReceiveDelay exceeds
+	// MaxTimelyDelay. It is nil without such cameras.
+	LateShare *float64 `cbor:"LateShare,omitempty"`
 	// StreamingCount cameras deliver main-stream frames.
 	StreamingCount int `cbor:"StreamingCount"`
 	// UnacknowledgedCount cameras hold video and have had no acknowledgement for 2 s. It is
@@ -94,6 +97,11 @@ type CameraStatus struct {
 	IsProvisional bool `cbor:"IsProvisional,omitempty"`
 	// IsGapTentative means that Cause has no gap event, because the session is late and still receives data.
 	IsGapTentative bool `cbor:"IsGapTentative,omitempty"`
+	// IsGapConfirmed is the Gap.IsConfirmed of Cause.
+	IsGapConfirmed bool `cbor:"IsGapConfirmed,omitempty"`
+	// RecurringCause is the cause of the latest gap while gaps keep recurring, also between them. They began at RecurringSince.
+	RecurringCause GapCause   `cbor:"RecurringCause,omitempty"`
+	RecurringSince clock.Time `cbor:"RecurringSince,omitempty"`
 	// TimeError is that of the segment that ends at AcknowledgedUntil, or zero if it is unknown.
 	TimeError time.Duration `cbor:"TimeError,omitempty"`
 	// LastAcknowledgement is when the writer last had a segment acknowledged, or zero.

@@ -230,6 +230,8 @@ type HeartbeatReply struct {
 	Time          clock.Time `cbor:"Time"`
 	SamplingShare float64    `cbor:"SamplingShare,omitempty"`
 	HasSuccessor  bool       `cbor:"HasSuccessor,omitempty"`
+	// MedianLateShare is the lower median of the capture nodes' CaptureReport.LateShare.
+	MedianLateShare float64 `cbor:"MedianLateShare,omitempty"`
 	// SlowMachine needs its CPU and link for its own video, so capture nodes prefer other machines' record nodes.
 	SlowMachine string `cbor:"SlowMachine,omitempty"`
 	// IsDiskSpaceShort tells capture nodes that no space is spare for video above the cameras' rate contracts.

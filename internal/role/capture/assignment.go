@@ -23,9 +23,8 @@ type assignment struct {
 type roleHistory struct {
 	// wasOwner is set once this node has been the owner, and wasStandby while its latest role is the standby.
 	wasOwner, wasStandby bool
-	// standbySince is when the view first showed the current standby. successorSince is that time for the current
-	// owner, or zero unless it was the standby before.
-	standbySince, successorSince clock.Time
+	// standbySince is when the view first showed the current standby.
+	standbySince clock.Time
 }
 
 func newAssignment(id, nodeName string, now clock.Time) *assignment {
@@ -39,13 +38,6 @@ func newAssignment(id, nodeName string, now clock.Time) *assignment {
 func (a *assignment) setCamera(camera cluster.Camera, now clock.Time) {
 	previous := a.getCamera()
 	a.history.update(func(history *roleHistory) {
-		switch camera.Owner {
-		case "", previous.Owner:
-		case previous.Standby:
-			history.successorSince = history.standbySince
-		default:
-			history.successorSince = 0
-		}
 		if camera.Standby != previous.Standby {
 			history.standbySince = now
 		}

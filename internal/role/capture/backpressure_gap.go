@@ -13,6 +13,9 @@ func (o *gapObserver) observeBackpressure() cluster.Gap {
 	return o.backpressureGap
 }
 
+// minBlockedDuration is the shortest time without reading that can overflow a camera's buffer.
+const minBlockedDuration = cluster.MaxTimelyDelay
+
 // describeBackpressure finds the cause of a lack of credit in the segments that use the credit.
 func (o *gapObserver) describeBackpressure() cluster.Gap {
 	var size, seconds, runCount float64

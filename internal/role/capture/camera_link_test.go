@@ -46,7 +46,7 @@ func TestCrashBeforeADrainIsNotBlamedOnTheCamera(t *testing.T) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for _, event := range c.gapEvents {
-			require.False(t, isConnectivityCause(event.Gap.Cause), event.ID)
+			require.False(t, event.Gap.Cause.IsConnectionFailure(), event.ID)
 		}
 	})
 }
@@ -64,13 +64,11 @@ func TestGapsOfASlowSessionAreTheCamerasUnlessItsNodeWasFailing(t *testing.T) {
 			}
 			c.moveCamera("capture-1", "", c.runTrial(nodes[1], reason, time.Minute))
 			time.Sleep(10 * time.Second)
-			isCameraAtFault := reason == cluster.MoveReceiveLate
-			require.Equal(t, !isCameraAtFault, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second), reason)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			require.Equal(t, isCameraAtFault, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
-				return event.Gap.IsConfirmed && event.Gap.Cause == cluster.CauseCameraStalled
-			}), reason)
+			expected := cluster.CauseCaptureStalled
+			if reason == cluster.MoveReceiveLate {
+				expected = cluster.CauseCameraStalled
+			}
+			require.Equal(t, expected, c.getListedCause(8*time.Second), reason)
 		})
 	}
 }
@@ -96,7 +94,7 @@ func TestCongestedCameraOfALateNodeKeepsItsCauseAtALostTrial(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.NotZero(t, c.requireValidLog().gapCount)
 		knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) {
-			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
+			require.Equal(t, cluster.CauseCameraStalled, c.getListedCause(8*time.Second))
 		})
 	})
 }

@@ -67,6 +67,7 @@ type controlClient interface {
 	HasSuccessor() bool
 	HasClusterVersion(version int) bool
 	GetSlowMachine() string
+	GetMedianLateShare() float64
 	IsDiskSpaceShort() bool
 	Subscribe() *controlclient.Subscription
 }
@@ -93,6 +94,7 @@ type services struct {
 	spool      *spool
 	importer   *importer
 	pauses     pauseDetector
+	peers      peerComparison
 	gate       tickGate
 	budget     memoryBudget
 	counters   *counters

@@ -37,8 +37,10 @@ type testCluster struct {
 	model   cameraModel
 	seed    uint64
 	// initialSkew, unless zero, makes the nodes that start next unsynchronized, with a clock that is ahead by it.
-	initialSkew     time.Duration
-	sessionCount    atomic.Int32
+	initialSkew  time.Duration
+	sessionCount atomic.Int32
+	// arePeersLate makes the median capture node lack all its cameras, as in an outage of the camera network.
+	arePeersLate    atomic.Bool
 	lastSession     atomic.Uint32
 	downNodes       sync.Map // by name, to its DownSince
 	leavingNodes    sync.Map // names of decommissioning nodes
@@ -259,6 +261,10 @@ func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ c
 			err = controlclient.ErrNotOwner
 			return
 		}
+		if latest, _ := camera.GetLatestEpoch(); !epoch.Import && latest.Owner != c.name && latest.Owner == camera.LastMove.From &&
+			latest.Owner != "" && !camera.LastMove.Reason.IsPlanned() {
+			epoch.IsPlanned, epoch.MoveReason = false, camera.LastMove.Reason
+		}
 		epoch.Nodeset = c.nodeset
 		*camera, epoch = videologtest.AppendEpoch(*camera, epoch)
 		c.logStep("%s opens epoch %d, import %t", c.name, epoch.Number, epoch.Import)
@@ -280,3 +286,10 @@ func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, s
 }
 
 func (c *testControl) HasClusterVersion(int) bool { return true }
+
+func (c *testControl) GetMedianLateShare() float64 {
+	if c.arePeersLate.Load() && !c.isPartitioned.Load() {
+		return 1
+	}
+	return 0
+}

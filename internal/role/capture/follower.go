@@ -60,12 +60,11 @@ type followerState struct {
 	progress    *writerProgress // of the latest poll, or nil
 	watermark   clock.Time      // the highest AcknowledgedUntil
 	passedUntil clock.Time      // a capture time that the log has certainly passed
-	// silentAt is the latest time at which a running writer had received no frame for silenceThreshold, and silenceCause
-	// that writer's cause for it.
-	silentAt     clock.Time
-	silenceCause cluster.GapCause
-	// refusalCause is the cause of a writer's gap while the camera refuses that writer.
-	refusalCause cluster.GapCause
+	// silentAt is the latest time at which a running writer had received no frame for silenceThreshold.
+	silentAt clock.Time
+	// gap is what that writer had observed. Its Cause is empty if the writer had none yet.
+	gap       cluster.Gap
+	isRefused bool // gap began or continued with the camera's refusal
 }
 
 func (f *follower) getState() followerState { return f.state.load() }
@@ -116,17 +115,16 @@ func (f *follower) recordMissingStatus(name string, err error) {
 // observeWriterGap notes why a writer has no video. A writer blames the camera for a long refusal, which does not
 // replace the cause with which its gap began.
 func (f *follower) observeWriterGap(status cluster.CameraStatus, now clock.Time) {
+	// A node that has just started and waits for its first keyframe has observed no silence.
+	isSilent := (status.ReceivedUntil != 0 || status.Cause != "") && now.Sub(status.ReceivedUntil) > silenceThreshold
+	isRefused := status.IsRefusedByCamera && status.Cause != ""
 	f.state.update(func(state *followerState) {
-		switch {
-		case !status.IsRefusedByCamera || status.Cause == "":
-			state.refusalCause = ""
-		case state.refusalCause == "" || !isConnectivityCause(status.Cause):
-			state.refusalCause = status.Cause
+		if (isSilent || isRefused) && (!isRefused || !state.isRefused || !status.Cause.IsConnectionFailure()) {
+			// A node that the camera answers has a working connection.
+			state.gap = cluster.Gap{Cause: status.Cause, Message: status.Message, IsConfirmed: status.IsGapConfirmed || isRefused}
 		}
-		// A node that has just started and waits for its first keyframe has observed no silence.
-		hasObserved := status.ReceivedUntil != 0 || status.Cause != ""
-		if hasObserved && now.Sub(status.ReceivedUntil) > silenceThreshold {
-			state.silentAt, state.silenceCause = now, cmp.Or(status.Cause, cluster.CauseCameraStalled)
+		if state.isRefused = isRefused; isSilent {
+			state.silentAt = now
 		}
 	})
 }

@@ -3,7 +3,9 @@ package capture
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -12,22 +14,41 @@ import (
 // maxClosedGapCount covers a minute of unwritten video with a gap in every second.
 const maxClosedGapCount = 64
 
+const (
+	// comparisonDelay is how long a loss that all nodes share takes to show in each node's report, and in the median that
+	// control returns.
+	comparisonDelay = time.Second
+	// recurrenceInterval is the longest video between two gaps that count as one fault.
+	recurrenceInterval = 10 * time.Second
+)
+
 // gapState is a camera's open gap. Cause is empty while frames are recorded.
 type gapState struct {
 	cluster.Gap
 	since        clock.Time
 	followsVideo bool // since is the end of this node's video
 	isPublished  bool
+	// isDue is true once the gap waits only for Gap.IsConfirmed, and isCompared once that is decided.
+	isDue, isCompared bool
+}
+
+// awaitsConfirmation is true only for a gap that follows video, because a first handshake can be slow for any reason.
+func (s gapState) awaitsConfirmation() bool {
+	return s.followsVideo && s.Cause.IsConnectionFailure() && !s.isCompared
 }
 
 // gapTracker publishes the cause of each interval in which a camera's frames are missing.
 type gapTracker struct {
 	camera  string
 	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
+	// wasAsTimelyAsPeers decides Gap.IsConfirmed, once for each loss of video.
+	wasAsTimelyAsPeers func(videoEnd clock.Time) bool
 
 	mutex  sync.Mutex
 	state  gapState
 	closed []gapState // the latest ones, oldest first
+	// recurringSince is the start of the latest closed gaps that were less than recurrenceInterval apart.
+	recurringSince clock.Time
 	// importedEnd and importPublisher are the last arguments of publishFollowingGaps, for a gap that was still open.
 	importedEnd     clock.Time
 	importPublisher eventPublisher
@@ -43,29 +64,81 @@ func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
 		g.state = gapState{since: cmp.Or(videoEnd, g.state.since), followsVideo: videoEnd != 0}
 	case g.state.Cause != gap.Cause && g.state.isPublished:
 		g.publishState(now)
-		g.state = gapState{since: now}
+		g.state = gapState{Gap: g.state.Gap, since: now}
 	}
+	gap.IsConfirmed = g.state.IsConfirmed
 	g.state.Gap = gap
 }
 
-// publishCause publishes the open gap, once.
-func (g *gapTracker) publishCause() {
+// publishCause publishes the open gap, once. A connection failure waits for publishDueCause until it is comparisonDelay old.
+func (g *gapTracker) publishCause(now clock.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.state.Cause != "" && !g.state.isPublished {
+	if g.state.isDue = g.state.Cause != ""; g.state.isDue && !g.awaitsComparison(now) {
+		g.publishBeginning()
+	}
+}
+
+// publishDueCause runs on each tick, and with clock.MaxTime before this node stops publishing.
+func (g *gapTracker) publishDueCause(now clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.state.isDue && !g.awaitsComparison(now) {
+		g.publishBeginning()
+	}
+}
+
+func (g *gapTracker) awaitsComparison(now clock.Time) bool {
+	return g.state.awaitsConfirmation() && now.Sub(g.state.since).Abs() < comparisonDelay
+}
+
+func (g *gapTracker) publishBeginning() {
+	if g.state.awaitsConfirmation() {
+		g.state.IsConfirmed, g.state.isCompared = g.wasAsTimelyAsPeers(g.state.since), true
+	}
+	if g.state.isDue = false; !g.state.isPublished {
 		g.state.isPublished = g.publishState(0)
 	}
+}
+
+// getRecurringCause returns CameraStatus.RecurringCause and RecurringSince.
+func (g *gapTracker) getRecurringCause(now clock.Time) (cause cluster.GapCause, since clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch {
+	case g.state.Cause.IsCameraFault() && g.isRecurring(g.state.since):
+		return g.state.Cause, g.recurringSince
+	case g.state.Cause == "" && g.isRecurring(now) && g.recurringSince < g.closed[len(g.closed)-1].since:
+		return g.closed[len(g.closed)-1].Cause, g.recurringSince
+	}
+	return "", 0
+}
+
+// isRecurring reports whether a fault of the camera has ended less than recurrenceInterval before start.
+func (g *gapTracker) isRecurring(start clock.Time) bool {
+	last := len(g.closed) - 1
+	return last >= 0 && g.closed[last].Cause.IsCameraFault() && start.Sub(g.closed[last].End) < recurrenceInterval
+}
+
+// listGapsUntil returns the closed gaps that end at end.
+func (g *gapTracker) listGapsUntil(end clock.Time) []gapState {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(g.closed), func(gap gapState) bool { return gap.End != end })
 }
 
 // closeGap notes that recording started or resumed with a frame captured at end. If that is before the gap, the
 // gap is empty.
 func (g *gapTracker) closeGap(end clock.Time) {
-	g.publishCause()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.state.Cause != "" {
+		g.publishBeginning()
 		g.state.End = max(end, g.state.since)
 		g.state.isPublished = g.publishState(g.state.End)
+		if !g.isRecurring(g.state.since) {
+			g.recurringSince = g.state.since
+		}
 		g.closed = append(g.closed[max(len(g.closed)+1-maxClosedGapCount, 0):], g.state)
 		g.publishGapsAfterImport()
 	}
@@ -121,57 +194,6 @@ func (g *gapTracker) publishGapsAfterImport() {
 	}
 }
 
-// explainTakeoverGap returns the cause of the gap between a predecessor's video and this node's. It is takeoverCause,
-// unless the gap may lack no frame or this node had the same gap. Blaming the connection to the camera takes two
-// observations, because a first handshake can be slow for any reason: this node's video stopped with the log's, or the
-// predecessor kept running without video.
-func (g *gapTracker) explainTakeoverGap(interval clock.Interval, takeoverCause cluster.GapCause,
-	wasPredecessorSilent bool) cluster.Gap {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if interval.End.Sub(interval.Start) < defaultFrameInterval {
-		return cluster.Gap{Cause: cluster.CauseDiscontinuity, End: interval.End}
-	}
-	for _, own := range g.closed {
-		isSameGap := own.since.Sub(interval.Start) <= maxFrameInterval
-		if isConnectivityCause(own.Cause) {
-			isSameGap = isSameGap && own.followsVideo || wasPredecessorSilent
-		} else if own.Cause == cluster.CauseDiscontinuity { // A refused session does not say why the predecessor stopped.
-			isSameGap = own.followsVideo && own.since.Sub(interval.Start).Abs() <= maxFrameInterval
-		}
-		if isSameGap && own.End == interval.End {
-			own.IsConfirmed = true
-			return own.Gap
-		}
-	}
-	return cluster.Gap{Cause: takeoverCause, End: interval.End}
-}
-
-func isConnectivityCause(cause cluster.GapCause) bool {
-	return cause == cluster.CauseCameraStalled || cause == cluster.CauseCameraUnreachable
-}
-
-// reviseConnectivityGaps calls revise for the gaps that overlap interval and blame the connection to the camera. It
-// publishes a changed gap again if it was published, and the gap index prefers a cause in the cluster.
-func (g *gapTracker) reviseConnectivityGaps(interval clock.Interval, publisher eventPublisher,
-	revise func(*cluster.Gap)) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	reviseGap := func(gap *gapState) {
-		previous := gap.Gap
-		if isConnectivityCause(gap.Cause) && gap.since < interval.End && (gap.End == 0 || gap.End > interval.Start) {
-			revise(&gap.Gap)
-		}
-		if gap.isPublished && gap.Gap != previous {
-			publisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
-		}
-	}
-	for index := range g.closed {
-		reviseGap(&g.closed[index])
-	}
-	reviseGap(&g.state)
-}
-
 func (g *gapTracker) getState() gapState {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -186,9 +208,6 @@ func (g *gapTracker) publishState(end clock.Time) bool {
 
 func newGapEvent(camera string, start clock.Time, gap cluster.Gap) cluster.Event {
 	id := fmt.Sprintf("%x-%x-%s", int64(start), int64(gap.End), gap.Cause)
-	if gap.IsConfirmed { // The event log would drop it as a duplicate of the node's unconfirmed event.
-		id += "-confirmed"
-	}
 	if gap.Node != "" {
 		id += cluster.GapNodeSeparator + gap.Node
 	}

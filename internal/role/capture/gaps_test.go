@@ -14,7 +14,7 @@ const testOrigin = clock.Time(1_800_000_000 * time.Second)
 
 func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 	var events []cluster.Event
-	gaps := gapTracker{publish: func(event cluster.Event) bool {
+	gaps := gapTracker{wasAsTimelyAsPeers: func(clock.Time) bool { return false }, publish: func(event cluster.Event) bool {
 		events = append(events, event)
 		return true
 	}}
@@ -23,7 +23,7 @@ func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 		cluster.CauseCameraUnreachable, cluster.CauseCameraUnreachable, cluster.CauseAuthenticationFailed,
 	} {
 		gaps.setCause(cluster.Gap{Cause: cause}, 10, clock.Time(30+index))
-		gaps.publishCause()
+		gaps.publishCause(testOrigin)
 	}
 	gaps.closeGap(40)
 	require.Equal(t, []cluster.Event{
@@ -34,47 +34,8 @@ func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 	}, events)
 }
 
-func TestTakeoverGapIsTheCamerasOnlyWhenAStandbySawItBeginOrATrialFailedToo(t *testing.T) {
-	start, end := testOrigin, testOrigin.Add(12*time.Second)
-	gaps := gapTracker{publish: func(cluster.Event) bool { return false }}
-	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, start, start)
-	gaps.closeGap(end)
-	require.Equal(t, cluster.Gap{Cause: cluster.CauseCameraStalled, End: end, IsConfirmed: true},
-		gaps.explainTakeoverGap(clock.Interval{Start: start, End: end}, cluster.CauseCaptureFailover, false))
-	longer := clock.Interval{Start: start.Add(-3 * time.Second), End: end}
-	require.Equal(t, cluster.Gap{Cause: cluster.CauseCaptureFailover, End: end},
-		gaps.explainTakeoverGap(longer, cluster.CauseCaptureFailover, false))
-	require.Equal(t, cluster.Gap{Cause: cluster.CauseCameraStalled, End: end, IsConfirmed: true},
-		gaps.explainTakeoverGap(longer, cluster.CauseCaptureFailover, true))
-}
-
-func TestConfirmationOfAPublishedGapIsANewEvent(t *testing.T) {
-	interval := clock.Interval{Start: testOrigin, End: testOrigin.Add(3 * time.Second)}
-	var publishedIDs []string
-	gaps := gapTracker{publish: func(event cluster.Event) bool {
-		publishedIDs = append(publishedIDs, event.ID)
-		return true
-	}}
-	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, interval.Start, interval.Start)
-	gaps.closeGap(interval.End)
-	confirmed := gaps.explainTakeoverGap(interval, cluster.CauseCaptureFailover, false)
-	require.True(t, confirmed.IsConfirmed)
-	require.Len(t, publishedIDs, 2)
-	require.NotContains(t, publishedIDs, newGapEvent("", interval.Start, confirmed).ID)
-}
-
-func TestSlowFirstHandshakeDoesNotMakeAFailoverTheCamerasFault(t *testing.T) {
-	interval := clock.Interval{Start: testOrigin, End: testOrigin.Add(2 * time.Second)}
-	gaps := gapTracker{publish: func(cluster.Event) bool { return false }}
-	gaps.state.since = testOrigin.Add(600 * time.Millisecond)
-	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, 0, testOrigin.Add(1200*time.Millisecond))
-	gaps.closeGap(interval.End)
-	require.Equal(t, cluster.CauseCaptureFailover,
-		gaps.explainTakeoverGap(interval, cluster.CauseCaptureFailover, false).Cause)
-}
-
 func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
-	tracker := gapTracker{publish: func(cluster.Event) bool { return false }}
+	tracker := gapTracker{wasAsTimelyAsPeers: func(clock.Time) bool { return false }, publish: func(cluster.Event) bool { return false }}
 	for _, start := range []clock.Time{10, 30, 50} {
 		tracker.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, start, start)
 		tracker.closeGap(start + 5)
@@ -87,4 +48,53 @@ func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
 	tracker.publishClosedGaps(20)
 	tracker.publishClosedGaps(20)
 	require.Equal(t, []clock.Interval{{Start: 30, End: 35}, {Start: 50, End: 55}}, published)
+}
+
+func TestLostConnectionIsPublishedOnceAfterItsComparisonWithThePeers(t *testing.T) {
+	var events []cluster.Event
+	isAsTimely := false
+	gaps := gapTracker{wasAsTimelyAsPeers: func(clock.Time) bool { return isAsTimely }, publish: func(event cluster.Event) bool {
+		events = append(events, event)
+		return true
+	}}
+	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, testOrigin, testOrigin)
+	gaps.publishCause(testOrigin)
+	gaps.publishDueCause(testOrigin.Add(comparisonDelay / 2))
+	require.Empty(t, events)
+	isAsTimely = true
+	gaps.publishDueCause(testOrigin.Add(comparisonDelay))
+	isAsTimely = false // The peers reconnect first.
+	gaps.setCause(cluster.Gap{Cause: cluster.CauseCameraUnreachable}, testOrigin, testOrigin.Add(time.Minute))
+	gaps.closeGap(testOrigin.Add(time.Minute))
+	require.Equal(t, []cluster.Event{
+		newGapEvent("", testOrigin, cluster.Gap{Cause: cluster.CauseCameraUnreachable, IsConfirmed: true}),
+		newGapEvent("", testOrigin, cluster.Gap{Cause: cluster.CauseCameraUnreachable, IsConfirmed: true, End: testOrigin.Add(time.Minute)}),
+	}, events)
+}
+
+func TestGapsThatKeepRecurringAreOneFault(t *testing.T) {
+	gaps := gapTracker{publish: func(cluster.Event) bool { return true }}
+	requireRecurring := func(now clock.Time, isExpected bool) {
+		cause, since := gaps.getRecurringCause(now)
+		require.Equal(t, isExpected, cause == cluster.CauseCorruptStream && since == testOrigin, now.Sub(testOrigin))
+	}
+	start := testOrigin
+	for index := range 20 {
+		start = testOrigin.Add(time.Duration(index) * 2 * time.Second)
+		gaps.setCause(cluster.Gap{Cause: cluster.CauseCorruptStream}, start, start)
+		requireRecurring(start, index > 0)
+		gaps.closeGap(start.Add(time.Second))
+		requireRecurring(start.Add(time.Second), index > 0)
+	}
+	requireRecurring(start.Add(time.Second+recurrenceInterval), false)
+}
+
+func TestNodeIsAtFaultOnlyIfItLacksMoreOfItsOtherCamerasThanItsPeers(t *testing.T) {
+	for counts, expected := range map[lateCounts]bool{
+		{2, 1, 0}: true, {40, 5, 0}: true, {40, 40, 1}: true, {40, 34, 0.8}: true, {1, 1, 1}: true,
+		{1, 1, 0}: false, {2, 2, 0}: false, {40, 16, 0}: false, {40, 40, 0.5}: false,
+	} {
+		peers := peerComparison{state: guarded[lateCounts]{value: counts}}
+		require.Equal(t, expected, peers.isAsTimelyAsPeers(), counts)
+	}
 }

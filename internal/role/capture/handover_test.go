@@ -175,63 +175,25 @@ func TestTakeoverGapIsTheCamerasOnlyIfThePredecessorLostTheVideoToo(t *testing.T
 	}
 }
 
-func TestOwnerThatRecoversBeforeItsMoveConfirmsTheCamerasGap(t *testing.T) {
-	for _, hasRecovered := range []bool{true, false} {
-		clocktest.Run(t, func(t *testing.T) {
-			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
-			c.assignCamera("capture-0", "")
-			time.Sleep(5200 * time.Millisecond)
-			nodes[0].isStalled.Store(true)
-			time.Sleep(2200 * time.Millisecond)
-			nodes[0].isStalled.Store(!hasRecovered)
-			c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
-			time.Sleep(time.Second)
-			nodes[0].isStalled.Store(false)
-			time.Sleep(5 * time.Second)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			require.Equal(t, hasRecovered, slices.ContainsFunc(c.gapEvents, func(event cluster.Event) bool {
-				return event.Gap.IsConfirmed && event.Gap.Cause == cluster.CauseCameraStalled
-			}))
-		})
-	}
-}
-
-func TestFailoverToAStandbyIsNotALostTrial(t *testing.T) {
-	for _, reason := range []cluster.MoveReason{cluster.MoveOwnerDead, cluster.MoveReceiveLate} {
-		clocktest.Run(t, func(t *testing.T) {
-			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
-			c.assignCamera("capture-0", "capture-1")
-			time.Sleep(5200 * time.Millisecond)
-			former := nodes[0].getPipeline(testCameraID)
-			nodes[0].receiveDelay.Store(int64(3 * time.Second))
-			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
-			time.Sleep(2 * time.Second)
-			require.Equal(t, reason == cluster.MoveReceiveLate, former.observer.hasLostTrial(), reason)
-		})
-	}
-}
-
 func TestGapThatTheStandbySharedStaysTheCamerasAfterALostTrial(t *testing.T) {
 	for _, reason := range []cluster.MoveReason{cluster.MoveReceiveLate, cluster.MoveOwnerFailing} {
 		clocktest.Run(t, func(t *testing.T) {
 			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
 			c.assignCamera("capture-0", "capture-1")
 			time.Sleep(8200 * time.Millisecond)
-			former := nodes[0].getPipeline(testCameraID)
+			c.arePeersLate.Store(true)
 			nodes[0].isStalled.Store(true)
 			nodes[1].isStalled.Store(true)
 			time.Sleep(2 * time.Second)
 			nodes[0].isStalled.Store(false)
 			nodes[1].isStalled.Store(false)
+			c.arePeersLate.Store(false)
 			time.Sleep(900 * time.Millisecond)
 			nodes[0].receiveDelay.Store(int64(3 * time.Second))
 			time.Sleep(550 * time.Millisecond)
 			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
 			time.Sleep(5 * time.Second)
-			require.Equal(t, reason == cluster.MoveOwnerFailing, former.observer.hasLostTrial(), "only the link was slow otherwise")
-			require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 8*time.Second), reason)
-			require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second), reason)
+			require.Equal(t, cluster.CauseCameraStalled, c.getListedCause(8*time.Second), reason)
 		})
 	}
 }
@@ -255,7 +217,7 @@ func TestSlowOwnerReleasesItsSessionAndImportsWhatItHolds(t *testing.T) {
 		summary := c.requireValidLog()
 		require.Zero(t, c.countLostFrames(summary, nodes))
 		require.Equal(t, 1, summary.gapCount)
-		require.True(t, c.hasGapEvent(cluster.CauseCaptureStalled, 5*time.Second), "the gap before the lost trial")
+		require.Equal(t, cluster.CauseCaptureStalled, c.getListedCause(5*time.Second), "the gap before the lost trial")
 	})
 }
 
@@ -276,7 +238,7 @@ func TestSlowOwnerWhoseViewSkipsItsMoveStillTakesTheBlame(t *testing.T) {
 		nodes[0].setPartitioned(false)
 		time.Sleep(15 * time.Second)
 		require.Zero(t, c.countLostFrames(c.requireValidLog(), nodes))
-		require.True(t, c.hasGapEvent(cluster.CauseCaptureStalled, 5*time.Second), "the gap between two imports")
+		require.Equal(t, cluster.CauseCaptureStalled, c.getListedCause(5*time.Second), "the gap between two imports")
 	})
 }
 

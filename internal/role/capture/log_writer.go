@@ -85,6 +85,7 @@ func (o *ownership) isInputOffline() bool {
 // close offers what the node still has, which may fill the gap before the successor's first frame.
 func (w *logWriter) close() {
 	w.backlog.returnUnacknowledged(w.writer.Close())
+	w.observer.gaps.publishDueCause(clock.MaxTime)
 	w.local.recordClose()
 	w.importer.offerUntil(w.backlog, math.MaxUint64)
 }

@@ -50,7 +50,7 @@ func (m *mainStream) run(ctx context.Context, source streamSource) {
 	// Only the frame that ends a segment affects the recording lag.
 	options.BatchReads, options.GetUrgentTime = true, m.reception.segmenter.predictSegmentEnd
 	options.CameraClock, options.IsWatched, options.IsRecording = &m.dialer.cameraClock, m.feed.HasViewers, true
-	options.GetRefreshMode = m.assignment.getRefreshMode
+	options.GetRefreshMode, options.OnCorruption = m.assignment.getRefreshMode, m.recordCorruption
 	options.CanMarkFrames = func() bool { return m.control.HasClusterVersion(cluster.FormatVersion3) }
 	m.source = mainSource{client: rtsp.NewClient(options)}
 	defer m.source.client.Close()
@@ -110,7 +110,7 @@ func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminen
 	m.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
 	// A stalled camera and a vanished one look alike until the next attempt.
 	if isResuming || rtsp.GetCause(err) != cluster.CauseCameraStalled {
-		m.observer.gaps.publishCause()
+		m.observer.publishCause()
 	}
 	return false
 }
@@ -131,7 +131,7 @@ func (m *mainStream) runSession(ctx context.Context) error {
 	}
 	defer session.Close()
 	if m.observer.gaps.getState().Cause != cluster.CauseDiscontinuity {
-		m.observer.gaps.publishCause()
+		m.observer.publishCause()
 	}
 	if !session.IsResumed() {
 		if err := m.encoder.scheduleSetup(ctx, m.assignment.id); err != nil {
@@ -184,7 +184,7 @@ func (m *mainStream) receiveFrame(ctx context.Context, frame receivedFrame, loss
 		if m.reception.isStreaming() {
 			measuredMbps, _ := m.contract.getState()
 			m.openGap(m.observer.describeOverRate(measuredMbps), m.reception.segmenter.endRun())
-			m.observer.gaps.publishCause()
+			m.observer.publishCause()
 		}
 		return nil
 	}
@@ -207,7 +207,7 @@ func (m *mainStream) receiveFrame(ctx context.Context, frame receivedFrame, loss
 func describeLoss(cause cluster.GapCause) cluster.Gap {
 	switch cause {
 	case cluster.CauseCorruptStream:
-		return cluster.Gap{Cause: cause, Message: "the camera sent a malformed or incomplete frame"}
+		return cluster.Gap{Cause: cause, Message: "the camera sent a frame that is malformed, incomplete or above 8 MiB"}
 	case cluster.CauseDiscontinuity:
 		return cluster.Gap{Cause: cause, Message: "the cluster clock stepped"}
 	default:
@@ -217,19 +217,24 @@ func describeLoss(cause cluster.GapCause) cluster.Gap {
 
 // applyBackpressure stops reading this camera's socket until its backlog has credit again.
 func (m *mainStream) applyBackpressure(ctx context.Context) error {
-	gap := m.observer.observeBackpressure()
-	defer func() {
-		now := m.env.Clock.Now()
-		m.reception.state.update(func(state *receptionState) { state.lastBackpressure = now })
-	}()
+	gap, start := m.observer.observeBackpressure(), m.env.Clock.Now()
+	defer func() { m.reception.recordBackpressure(clock.Interval{Start: start, End: m.env.Clock.Now()}) }()
 	buffered, cancel := context.WithTimeout(ctx, cameraBufferDuration)
 	defer cancel()
 	if m.reception.backlog.waitForCredit(buffered) == nil {
 		return nil
 	}
 	m.openGap(gap, m.reception.segmenter.finishOpenSegment())
-	m.observer.gaps.publishCause()
+	m.observer.publishCause()
 	return m.reception.backlog.waitForCredit(ctx)
+}
+
+// recordCorruption opens the gap at once, because the keyframe that ends it may be far away, or never be intact.
+func (m *mainStream) recordCorruption() {
+	if m.reception.isStreaming() || m.observer.gaps.getState().Cause == "" || m.reception.getState().lastArrival == 0 {
+		m.recordLoss(describeLoss(cluster.CauseCorruptStream))
+		m.observer.publishCause()
+	}
 }
 
 // recordLoss ends the contiguous video. gap is the cause that the session reports.

@@ -97,10 +97,10 @@ func (p *pipeline) run(ctx context.Context) {
 	p.superviseStreams(ctx)
 	p.main.feed.Reset()
 	p.sub.feed.Reset()
+	p.observer.gaps.publishDueCause(clock.MaxTime)
 	close(inputEnded)
 	defer time.AfterFunc(flushTimeout, stopWriting).Stop()
 	group.Wait()
-	p.observer.reviseFinalGaps(context.WithoutCancel(ctx))
 	p.observer.recordFinalBackpressure()
 }
 
@@ -119,7 +119,8 @@ func (p *pipeline) leaveView() {
 
 func (p *pipeline) handleTick(now clock.Time) {
 	p.reception.segmenter.finishOverdueSegment(now)
-	p.observer.observeReceiveDelay(now)
+	p.reception.observeDelay(now)
+	p.observer.handleTick(now)
 	p.local.spoolDuringOutage(now)
 	if p.ownership.shouldReleaseSession(now) {
 		p.stop()

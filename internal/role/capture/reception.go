@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -14,6 +15,8 @@ type reception struct {
 	segmenter *segmenter
 	backlog   *backlog
 	state     guarded[receptionState]
+	// lateSince and lateUntil bound the latest interval in which the stream was late. They belong to the supervisor's goroutine.
+	lateSince, lateUntil clock.Time
 }
 
 type receptionState struct {
@@ -26,6 +29,8 @@ type receptionState struct {
 	hasReachedCamera bool // the last refusal came over an established connection
 	// lastBackpressure is when the session last resumed reading its socket after a wait for credit.
 	lastBackpressure clock.Time
+	// blockedDuration is the sum of the latest such waits that were less than stallThreshold apart.
+	blockedDuration time.Duration
 }
 
 // isRefusedByCamera excludes a refused connection, which this node's own network can cause.
@@ -52,6 +57,16 @@ func (r *reception) setStreamingSince(since clock.Time) {
 	r.backlog.isReceiving.Store(since != 0)
 }
 
+// recordBackpressure takes an interval in which the session did not read its socket.
+func (r *reception) recordBackpressure(blocked clock.Interval) {
+	r.state.update(func(state *receptionState) {
+		if blocked.Start.Sub(state.lastBackpressure) >= stallThreshold {
+			state.blockedDuration = 0
+		}
+		state.lastBackpressure, state.blockedDuration = blocked.End, state.blockedDuration+blocked.End.Sub(blocked.Start)
+	})
+}
+
 // lacksSession is false for a session that follows a refusal and only waits for its first keyframe.
 func (r *reception) lacksSession() bool {
 	state := r.getState()
@@ -70,4 +85,15 @@ func (r *reception) getReceiveDelay(now clock.Time) time.Duration {
 		return delay
 	}
 	return now.Sub(max(r.startedAt, state.lastArrival))
+}
+
+// observeDelay runs on each tick.
+func (r *reception) observeDelay(now clock.Time) {
+	if r.getReceiveDelay(now) <= cluster.MaxTimelyDelay {
+		return
+	}
+	if now.Sub(r.lateUntil) > stallThreshold {
+		r.lateSince = now
+	}
+	r.lateUntil = now
 }

@@ -31,7 +31,7 @@ func (o *ownership) shouldReleaseSession(now clock.Time) bool {
 	// The successor may be unable to connect, so only a session that adds to this node's overload ends. On a full link
 	// that session also keeps the node from learning of the move.
 	return o.reception.getReceiveDelay(now) > cluster.MaxTimelyDelay &&
-		(now.Sub(o.observer.getLateSince()) > handoverTimeout || hasMoved && now.Sub(move.Time) > handoverTimeout)
+		(now.Sub(o.reception.lateSince) > handoverTimeout || hasMoved && now.Sub(move.Time) > handoverTimeout)
 }
 
 // waitUntilReplaced keeps the session of a pipeline without a role until other nodes have all later video. A fence

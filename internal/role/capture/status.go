@@ -50,6 +50,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 	report := &cluster.CaptureReport{
 		StartedAt:              s.env.Clock.GetStartTime(),
 		IngestBytesPerSecond:   s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now),
+		LateShare:              s.peers.getLateShare(),
 		SpoolBytes:             s.spool.usedBytes.Load(),
 		Sessions:               s.listSessionReports(pipelines, now),
 		SlowRecordNodes:        links.SlowNodes,
@@ -123,6 +124,8 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		RecordingLag: max(wait, log.recordingLag), LastAcknowledgement: log.lastAcknowledgement,
 		ContiguousSince: log.contiguousSince, TimeError: log.timeError, HasPendingCredentials: p.dialer.hasPendingCredentials(),
 	}
+	status.IsGapConfirmed = gap.IsConfirmed
+	status.RecurringCause, status.RecurringSince = p.observer.gaps.getRecurringCause(now)
 	status.IsGapTentative = gap.Cause != "" && p.observer.gaps.getState().Cause == "" &&
 		!progress.HasDiscardedUntil(p.env.Clock.GetReading().Monotonic.Add(-stallThreshold))
 	isSuperseded := status.ContiguousSince == clock.MaxTime && status.AcknowledgedUntil < p.follower.getState().watermark

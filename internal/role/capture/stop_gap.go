@@ -37,6 +37,6 @@ func (s *services) publishDroppedVideo(b *backlog) {
 	// A cause applies until the next one, so the time for which the node is down needs its own.
 	if gaps := b.gaps.Load(); gaps != nil && len(dropped) > 0 {
 		gaps.setCause(cluster.Gap{Cause: cluster.CauseCaptureFailover, Node: name}, videoEnd, s.env.Clock.Now())
-		gaps.publishCause()
+		gaps.publishCause(s.env.Clock.Now())
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -126,12 +125,9 @@ func TestGapOfAFullSpoolKeepsItsCauseIfTheSessionResumesAfterAnUnplannedMove(t *
 		now := c.clock.Now()
 		p.observer.gaps.closeGap(p.observer.gaps.getState().since)
 		p.reception.setStreamingSince(now)
-		p.reception.state.update(func(state *receptionState) { state.lastBackpressure = now })
+		p.reception.recordBackpressure(clock.Interval{Start: refusedAt, End: now})
 		p.main.recordLoss(describeLoss(cluster.CauseCameraStalled))
 		p.observer.gaps.closeGap(now)
-		causes := c.listCausesAfterImport(successor, refusedAt)
-		knownbug.ExpectFailure(t, "full-spool-cause-after-move", func(t knownbug.T) {
-			require.Equal(t, []cluster.GapCause{cluster.CauseStorageUnavailable}, causes)
-		})
+		require.Equal(t, []cluster.GapCause{cluster.CauseStorageUnavailable}, c.listCausesAfterImport(successor, refusedAt))
 	})
 }

@@ -119,6 +119,7 @@ func (s *supervisor) handleTick() {
 
 func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	s.pauses.recordTick(now)
+	s.peers.update(pipelines, s.control.GetMedianLateShare(), now)
 	s.adoptClusterTime(pipelines)
 	for _, running := range pipelines {
 		running.handleTick(now)

@@ -1,8 +1,11 @@
 package capture
 
 import (
+	"cmp"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/gapcause"
 )
 
 // takeover describes how this node's writer followed its predecessor.
@@ -17,27 +20,53 @@ func (o *gapObserver) observeTakeover(takeover takeover, logEnd clock.Time) {
 	o.gaps.publishClosedGaps(logEnd)
 }
 
-// publishTakeoverGap explains the interval between a predecessor's video and this node's, which the predecessor could
-// not announce. firstFrame is the time that the session gave to the frame at its end.
+// publishTakeoverGap announces the interval between a predecessor's video and this node's, which the predecessor could
+// not. firstFrame is the time that the session gave to the frame at its end.
 func (o *gapObserver) publishTakeoverGap(takeover takeover, interval clock.Interval, firstFrame clock.Time) {
-	camera, peer := o.assignment.getCamera(), o.follower.getState()
-	move, cause, wasSilent := camera.LastMove, takeover.cause, peer.silentAt > interval.Start
-	// A predecessor that left by a planned move, and was running without video, has not failed.
-	if move.From == takeover.predecessor.Name && move.Reason.IsPlanned() && !move.ClosesFirst && wasSilent &&
-		isConnectivityCause(peer.silenceCause) {
-		cause = peer.silenceCause
+	camera := o.assignment.getCamera()
+	gap := cluster.Gap{Cause: cluster.CauseDiscontinuity, End: interval.End}
+	if firstFrame.Sub(interval.Start) >= defaultFrameInterval { // Otherwise no frame need be missing.
+		hole := gapcause.Hole{Interval: clock.Interval{Start: interval.Start, End: firstFrame}, Recorder: o.env.Config.Name}
+		if move := camera.LastMove; move.From != takeover.predecessor.Name || !move.Reason.IsPlanned() {
+			hole.FailedOwner = takeover.predecessor.Name
+			if move.Reason.IsSlowOwner() {
+				hole.SlowOwner = move.From
+			}
+			hole.IsFailover = firstFrame.Sub(interval.Start) <= gapcause.MaxHandoverDuration
+		}
+		claims := []gapcause.Claim{{Time: hole.Start, Cause: takeover.cause}}
+		claims = gapcause.AppendClaims(claims, hole, o.listTakeoverObservations(takeover.predecessor.Name, hole.Interval))
+		first := gapcause.Resolve(hole.Interval, claims)[0]
+		gap.Cause, gap.Message, gap.IsConfirmed = first.Cause, first.Message, first.Cause.IsConnectionFailure()
 	}
-	gap := o.gaps.explainTakeoverGap(clock.Interval{Start: interval.Start, End: firstFrame}, cause,
-		wasSilent || o.hasLogEndedBeforeMove(interval.Start))
-	// A predecessor that reached the camera lost it only because this node had the session, and has not failed.
-	if cause := peer.refusalCause; cause != "" && move.Reason == cluster.MoveReceiveLate &&
-		(gap.Cause == cluster.CauseCaptureFailover || isConnectivityCause(gap.Cause) && !isConnectivityCause(cause)) {
-		gap = cluster.Gap{Cause: cause, IsConfirmed: isConnectivityCause(cause)}
-	}
-	gap.End = interval.End
 	for _, event := range splitAtRemovals(camera, interval.Start, gap) {
 		o.publishGap(event)
 	}
+}
+
+// listTakeoverObservations returns what this node and its predecessor have observed in the hole between their video.
+func (o *gapObserver) listTakeoverObservations(predecessor string, hole clock.Interval) (observations []gapcause.Observation) {
+	// A predecessor that closes its session for the move is silent for no fault of the camera.
+	if peer := o.follower.getState(); (peer.silentAt > hole.Start || peer.isRefused) &&
+		(peer.gap.Cause != "" || !o.assignment.getCamera().LastMove.ClosesFirst) {
+		peer.gap.Cause = cmp.Or(peer.gap.Cause, cluster.CauseCameraStalled)
+		observations = append(observations, gapcause.Observation{Time: hole.Start, Gap: &peer.gap, Node: predecessor})
+	}
+	for _, own := range o.gaps.listGapsUntil(hole.End) {
+		observed := gapcause.Observation{Time: own.since, Gap: &own.Gap, Node: o.env.Config.Name}
+		switch lead := own.since.Sub(hole.Start); {
+		case own.Cause == cluster.CauseDiscontinuity && (!own.followsVideo || lead.Abs() > maxFrameInterval):
+			continue // A refused session does not say why the predecessor stopped.
+		case own.followsVideo && lead <= maxFrameInterval: // Both sessions stopped together.
+			observed.Time, own.IsConfirmed = hole.Start, true
+		case own.Cause.IsConnectionFailure() && o.hasLogEndedBeforeMove(hole.Start):
+			observed.Time, own.IsConfirmed = hole.Start, true
+		case !own.Cause.IsConnectionFailure() && lead <= maxFrameInterval:
+			observed.Time = hole.Start
+		}
+		observations = append(observations, observed)
+	}
+	return observations
 }
 
 // publishUnreadableSpoolFile explains the gap from start, whose segment the writer could not read.
@@ -51,7 +80,7 @@ func (o *gapObserver) publishUnreadableSpoolFile(start clock.Time) {
 // has had video since. It then has no session that could explain a refusal.
 func (o *gapObserver) hasInheritedOutage(move cluster.Move) bool {
 	peer, lastArrival := o.follower.getState(), o.reception.getState().lastArrival
-	wasUnreachable := peer.silenceCause == cluster.CauseCameraUnreachable && move.Time.Sub(peer.silentAt) < silenceThreshold &&
+	wasUnreachable := peer.gap.Cause == cluster.CauseCameraUnreachable && move.Time.Sub(peer.silentAt) < silenceThreshold &&
 		max(peer.watermark, lastArrival) < peer.silentAt
 	return o.assignment.isOwner() && move.Reason.IsPlanned() &&
 		(wasUnreachable || lastArrival == 0 && o.hasLogEndedBeforeMove(o.local.getState().acknowledgedUntil))

@@ -51,7 +51,7 @@ func (e *epochService) openEpoch(caller string, request *controlclient.OpenEpoch
 	camera.Epochs = slices.Concat(camera.Epochs, []cluster.Epoch{{
 		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: e.clock.Now(), Import: request.Import,
 		RequestID: request.RequestID, Domains: domains, Format: request.Format,
-		IsPlanned: !request.Import && e.isWriterHealthy(&camera),
+		IsPlanned: !request.Import && e.isWriterHealthy(&camera), MoveReason: e.findMoveReason(&camera, request.Import),
 	}})
 	for index := range camera.Epochs {
 		// The first release did not record --store-plaintext, so the camera's next writer stands in for it.
@@ -121,4 +121,14 @@ func (e *epochService) isWriterHealthy(camera *cluster.Camera) bool {
 	move := camera.LastMove
 	return exists && writer.DownSince == 0 &&
 		(epoch.Owner == camera.Owner || move.From == "" || move.From == epoch.Owner && move.Reason.IsPlanned())
+}
+
+// findMoveReason returns the MoveReason of the camera's next epoch.
+func (e *epochService) findMoveReason(camera *cluster.Camera, isImport bool) cluster.MoveReason {
+	latest, _ := camera.GetLatestEpoch()
+	if move := camera.LastMove; !isImport && move.From == latest.Owner && move.From != camera.Owner &&
+		!move.Reason.IsPlanned() && e.store.header.Settings.HasClusterVersion(cluster.FormatVersion3) {
+		return move.Reason
+	}
+	return ""
 }

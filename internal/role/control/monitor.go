@@ -79,6 +79,7 @@ type monitor struct {
 	failingRecordNodes map[string]bool
 	samplingShare      float64
 	slowMachine        string
+	medianLateShare    float64
 	checkedAt          time.Time
 	inboundLinks       []*inboundLink
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
@@ -232,7 +233,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	reply.Time = m.recordClockSample(health, heartbeat)
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare, reply.SlowMachine = m.samplingShare, m.slowMachine
-		reply.IsDiskSpaceShort = m.isDiskSpaceShort.Load()
+		reply.IsDiskSpaceShort, reply.MedianLateShare = m.isDiskSpaceShort.Load(), m.medianLateShare
 		reply.HasSuccessor = !m.hasPlanned ||
 			slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
 	}

@@ -53,6 +53,7 @@ func (o *ownerAssigner) runPlanner() {
 		}
 	}
 	changes := planner.Plan(o.planner, reports, now)
+	o.monitor.updateMedianLateShare()
 	o.monitor.setSlowMachine(o.planner.FindSlowMachine())
 	if o.monitor.setCaptureConditions(o.planner.GetCondition) {
 		o.members.reconcileNodes()

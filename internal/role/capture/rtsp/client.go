@@ -41,6 +41,9 @@ type Options struct {
 	// CanMarkFrames, unless nil, reports whether the handler can keep media.Frame.IsUnverified. If it cannot, an
 	// unexplained jump in time counts as a loss.
 	CanMarkFrames func() bool
+	// OnCorruption, unless nil, is called when frames begin to be discarded because of a corrupt one. A session may start
+	// within a frame, so that does not count.
+	OnCorruption func()
 	// OnDiscard, unless nil, is called for each frame that is damaged or lacks its references, and so is not delivered.
 	OnDiscard func()
 	// CameraClock, unless nil, is shared with the camera's other stream.

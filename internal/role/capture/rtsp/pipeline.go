@@ -31,6 +31,7 @@ type pendingFrame struct {
 	position mediaclock.Position
 	// brokenBy is set when frames that this one may refer to are missing.
 	brokenBy cluster.GapCause
+	isFirst  bool               // of the session's valid frames
 	buffer   *bufferpool.Buffer // owns frame.Data while the frame is buffered
 }
 
@@ -41,6 +42,7 @@ type pipeline struct {
 	handler        FrameHandler
 	handlerErr     error
 	onDiscard      func()
+	onCorruption   func()
 	getRefreshMode func() cluster.RefreshMode
 	canMarkFrames  func() bool
 
@@ -109,7 +111,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 			p.parameters.refresh.observeLoss(unit.arrival)
 		}
 	}
-	pending := pendingFrame{position: position, brokenBy: p.brokenBy, frame: media.Frame{
+	pending := pendingFrame{position: position, brokenBy: p.brokenBy, isFirst: p.validCount == 0, frame: media.Frame{
 		Keyframe: keyframe, IsUnverified: p.isUnverified, Data: data, Parameters: p.parameters.current,
 	}}
 	p.brokenBy = ""
@@ -163,6 +165,9 @@ func (p *pipeline) deliverFrame(pending *pendingFrame) {
 		p.lossBefore = cmp.Or(p.lossBefore, cluster.CauseCameraStalled)
 	}
 	if p.handlerErr != nil || !p.decodable && !frame.Keyframe {
+		if pending.brokenBy == cluster.CauseCorruptStream && !pending.isFirst && p.onCorruption != nil && p.handlerErr == nil {
+			p.onCorruption()
+		}
 		p.reportDiscard()
 		return
 	}

@@ -36,6 +36,8 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 	if err != nil {
 		return StreamInfo{}, err
 	}
+	isCorrupt := false
+	options.OnCorruption = func() { isCorrupt = true }
 	session := Session{client: NewClient(options), negotiated: negotiated}
 	defer session.client.Close()
 	var info StreamInfo
@@ -59,6 +61,9 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 	switch {
 	case frameCount > 0:
 		return info, nil
+	case errors.Is(err, context.DeadlineExceeded) && isCorrupt:
+		return info, newError(cluster.CauseCorruptStream, "camera sent no intact keyframe, but frames that are malformed, "+
+			"incomplete or above %d MiB: lower its quality, or check its packet loss", media.MaxFrameSize>>20)
 	case errors.Is(err, context.DeadlineExceeded):
 		return info, newError(cluster.CauseCameraStalled,
 			"camera accepted the session but sent no keyframe in time: shorten its keyframe interval, or declare "+

@@ -57,7 +57,7 @@ func newReceiver(negotiated *negotiation, options Options, mapper *mediaclock.Ma
 	r.now, r.arrival = time.Now(), options.Clock.GetReading().Monotonic
 	r.pipeline = pipeline{
 		parameters: newParameterTracker(r.track), timing: mapper.StartSession(r.arrival), clock: options.Clock,
-		isRecording: options.IsRecording, onDiscard: options.OnDiscard,
+		isRecording: options.IsRecording, onDiscard: options.OnDiscard, onCorruption: options.OnCorruption,
 		getRefreshMode: options.GetRefreshMode, canMarkFrames: options.CanMarkFrames,
 	}
 	if options.GetRefreshMode == nil {

@@ -1,60 +1,31 @@
 package gapindex
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/gapcause"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // eventTolerance is how long before the end of a run an event still explains the hole after it.
 const eventTolerance = 250 * time.Millisecond
 
-// maxHandoverDuration bounds a first connection attempt, and the replacement of an owner.
-const maxHandoverDuration = 15 * time.Second
-
-// marker gives the cause from its time until the next marker.
-type marker struct {
-	time    clock.Time
-	cause   cluster.GapCause
-	message string
-	// rank decides between markers with the same time: the highest one applies.
-	rank int
-}
-
-// Ranks of markers. The event that ends a gap knows more than the one that began it.
-const (
-	rankDerived = iota
-	rankCameraEvent
-	rankCameraEndEvent
-	rankClusterEvent
-	rankClusterEndEvent
-	rankCurrent
-)
-
 // explainHole divides a hole into gaps that have one cause each.
 func explainHole(facts Facts, h hole) []Gap {
-	h = addSealedNeighbors(facts.Camera, h)
-	var storage [4]marker // enough for most holes, of which a day can have 60,000
-	markers := appendMarkers(storage[:0], facts, h)
-	slices.SortStableFunc(markers, func(a, b marker) int { return cmp.Or(cmp.Compare(a.time, b.time), a.rank-b.rank) })
-	var gaps []Gap
-	for index, current := range markers {
-		end := h.End
-		if index+1 < len(markers) {
-			end = markers[index+1].time
-		}
-		if current.time < end {
-			gaps = append(gaps, Gap{clock.Interval{Start: current.time, End: end}, current.cause, current.message})
-		}
-	}
 	expiredBefore := facts.Camera.ExpiredBefore
-	if h.End <= facts.ExpiryTime { // The runs and epochs from which its cause follows are being deleted.
+	// ExpiryTime can be far ahead of deletion. Once the earlier video is gone, the epochs that give the cause go next.
+	if hasEarlierVideo := h.before != nil || h.Start == facts.Camera.AdmittedAt && h.after != nil; h.End <= facts.ExpiryTime && !hasEarlierVideo {
 		expiredBefore = h.End
+	}
+	h = addSealedNeighbors(facts.Camera, h)
+	var storage [4]gapcause.Claim // enough for most holes, of which a day can have 60,000
+	var gaps []Gap
+	for _, part := range gapcause.Resolve(h.Interval, appendClaims(storage[:0], facts, h)) {
+		gaps = append(gaps, Gap(part))
 	}
 	if h.Start < expiredBefore && !facts.Camera.IsHeld(h.Interval) { // A hold keeps its events.
 		gaps = overlayCause(gaps, clock.Interval{End: expiredBefore}, cluster.CauseExpired)
@@ -89,11 +60,11 @@ func addSealedNeighbors(camera cluster.Camera, h hole) hole {
 	return h
 }
 
-func appendMarkers(markers []marker, facts Facts, h hole) []marker {
-	markers = append(markers, deriveMarker(facts.Camera, h))
+func appendClaims(claims []gapcause.Claim, facts Facts, h hole) []gapcause.Claim {
+	claims = append(claims, deriveClaim(facts.Camera, h))
 	for _, removal := range facts.Camera.Removals {
 		if h.Contains(removal.End) {
-			markers = append(markers, marker{time: removal.End, cause: cluster.CauseStarting})
+			claims = append(claims, gapcause.Claim{Time: removal.End, Cause: cluster.CauseStarting})
 		}
 	}
 	eventStart := h.getEventStart()
@@ -101,42 +72,45 @@ func appendMarkers(markers []marker, facts Facts, h hole) []marker {
 	if h.before != nil && h.before.First > 1 {
 		eventStart = max(eventStart, h.before.Start)
 	}
-	ownerWasReplaced, failedOwner := isOwnerReplacement(facts.Camera, h), findFailedOwner(facts.Camera, h)
 	events := selectEvents(facts.Events, clock.Interval{Start: eventStart, End: h.End})
-	if isOutageObservedTwice(facts.Camera, h, failedOwner, events) || endsBeforeOwnerFailed(facts.Camera, h) {
-		ownerWasReplaced, failedOwner = false, ""
-	}
-	for _, event := range events {
-		isDoubtful := ownerWasReplaced || failedOwner != "" && event.Node == failedOwner
-		if !h.isRetraction(event) && !blamesOtherNode(facts.Camera, h, event) && (!isDoubtful || !blamesConnection(event) || event.Gap.IsConfirmed) {
-			markers = append(markers, marker{max(event.Time, h.Start), event.Gap.Cause, event.Gap.Message, rankEvent(event.Gap)})
-		}
-	}
+	claims = gapcause.AppendClaims(claims, describeOwners(facts.Camera, h), events)
 	if status := facts.Status; h.End == clock.MaxTime && status != nil && status.Cause != "" &&
 		status.Cause != cluster.CauseStarting {
-		markers = append(markers, buildCurrentMarker(status, markers))
+		claims = append(claims, buildCurrentClaim(status, claims))
 	}
 	if h.End == clock.MaxTime && facts.Status == nil && facts.OwnerDownSince > h.Start {
-		markers = append(markers, marker{time: facts.OwnerDownSince, cause: cluster.CauseCaptureFailover, rank: rankCurrent})
+		claims = append(claims, gapcause.Claim{Time: facts.OwnerDownSince, Cause: cluster.CauseCaptureFailover, Rank: gapcause.RankCurrent})
 	}
-	return markers
+	return claims
 }
 
-func (h hole) isRetraction(event Event) bool { return event.Gap.End != 0 && event.Gap.End <= h.Start }
-
-// blamesOtherNode reports whether h is within one writer's epoch, and event says that another node was too slow. That
-// does not explain why the writer's session lacks the frames too.
-func blamesOtherNode(camera cluster.Camera, h hole, event Event) bool {
-	if event.Gap.Cause != cluster.CauseCaptureStalled || event.Node == "" || h.before == nil || h.after == nil ||
-		h.before.Epoch != h.after.Epoch {
-		return false
+// describeOwners returns what the camera's epochs say about h.
+func describeOwners(camera cluster.Camera, h hole) gapcause.Hole {
+	described := gapcause.Hole{Interval: h.Interval, SlowOwner: findSlowOwner(camera.Epochs, h.Start)}
+	if h.after != nil {
+		recorder, _ := camera.GetEpoch(h.after.Epoch)
+		described.Recorder, described.IsWithinEpoch = recorder.Owner, h.before != nil && h.before.Epoch == h.after.Epoch
 	}
-	epoch, found := camera.GetEpoch(h.after.Epoch)
-	return found && epoch.Owner != event.Node
+	if !endsBeforeOwnerFailed(camera, h) {
+		described.IsFailover, described.FailedOwner = isOwnerReplacement(camera, h), findFailedOwner(camera, h)
+	}
+	return described
 }
 
-func blamesConnection(event Event) bool {
-	return event.Gap.Cause == cluster.CauseCameraUnreachable || event.Gap.Cause == cluster.CauseCameraStalled
+// findSlowOwner returns gapcause.Hole.SlowOwner for a hole from start.
+func findSlowOwner(epochs []cluster.Epoch, start clock.Time) string {
+	first := sort.Search(len(epochs), func(index int) bool { return epochs[index].OpenedAt > start })
+	for index := first; index < len(epochs) && epochs[index].OpenedAt.Sub(start) <= gapcause.MaxHandoverDuration; index++ {
+		if !epochs[index].MoveReason.IsSlowOwner() {
+			continue
+		}
+		for _, previous := range slices.Backward(epochs[:index]) {
+			if !previous.Import {
+				return previous.Owner
+			}
+		}
+	}
+	return ""
 }
 
 // endsBeforeOwnerFailed reports whether the owner received video after h before it was replaced, and has imported that.
@@ -152,47 +126,32 @@ func endsBeforeOwnerFailed(camera cluster.Camera, h hole) bool {
 	return after.Owner == failedOwner && h.End < successor.OpenedAt && !successor.Import
 }
 
-// isOutageObservedTwice reports whether both failedOwner and the node that recorded after h failed to receive the
-// camera in h. That node's connection works, so the outage was the camera's.
-func isOutageObservedTwice(camera cluster.Camera, h hole, failedOwner string, events []Event) bool {
-	if failedOwner == "" || h.after == nil {
-		return false
+// buildCurrentClaim makes the reported cause the last one, also when its event is not stored yet.
+func buildCurrentClaim(status *cluster.CameraStatus, claims []gapcause.Claim) gapcause.Claim {
+	current := gapcause.Claim{Cause: status.Cause, Message: status.Message, Rank: gapcause.RankCurrent}
+	for _, earlier := range claims {
+		current.Time = max(current.Time, earlier.Time)
 	}
-	hasObserved := func(node string) bool {
-		return slices.ContainsFunc(events, func(event Event) bool {
-			return event.Node == node && blamesConnection(event) && !h.isRetraction(event)
-		})
-	}
-	successor, found := camera.GetEpoch(h.after.Epoch)
-	return found && successor.Owner != failedOwner && hasObserved(failedOwner) && hasObserved(successor.Owner)
-}
-
-// buildCurrentMarker makes the reported cause the last one, also when its event is not stored yet.
-func buildCurrentMarker(status *cluster.CameraStatus, markers []marker) marker {
-	current := marker{cause: status.Cause, message: status.Message, rank: rankCurrent}
-	for _, earlier := range markers {
-		current.time = max(current.time, earlier.time)
-	}
-	if status.ReceivedUntil < markers[0].time { // the node did not see the hole begin
-		current.time = max(current.time, status.Since)
+	if status.ReceivedUntil < claims[0].Time { // the node did not see the hole begin
+		current.Time = max(current.Time, status.Since)
 	}
 	return current
 }
 
-// deriveMarker returns the cause of a hole's start for when no event states it, as after a crash.
-func deriveMarker(camera cluster.Camera, h hole) marker {
-	derived := marker{time: h.Start, cause: cluster.CauseCaptureFailover}
+// deriveClaim returns the cause of a hole's start for when no event states it, as after a crash.
+func deriveClaim(camera cluster.Camera, h hole) gapcause.Claim {
+	derived := gapcause.Claim{Time: h.Start, Cause: cluster.CauseCaptureFailover}
 	precedesRemoval := func(removal clock.Interval) bool {
 		return h.Contains(removal.Start) && removal.Start.Sub(h.Start) < InFlightTimeout
 	}
 	switch {
 	case h.Start == camera.AdmittedAt && (camera.ExpiredBefore <= h.Start || camera.IsHeld(h.Interval)):
-		derived.cause = cluster.CauseStarting
+		derived.Cause = cluster.CauseStarting
 	case slices.ContainsFunc(listRemovals(camera), precedesRemoval):
-		derived.cause = cluster.CauseCameraRemoved
+		derived.Cause = cluster.CauseCameraRemoved
 	case precedesOwnEpoch(camera, h):
 	case h.after != nil && h.after.First > 1 && (h.before == nil || h.before.Epoch == h.after.Epoch):
-		derived.cause, derived.message = cluster.CauseCaptureStalled, "the capture node stored no cause for this gap"
+		derived.Cause, derived.Message = cluster.CauseCaptureStalled, "the capture node stored no cause for this gap"
 	}
 	return derived
 }
@@ -211,7 +170,7 @@ func precedesOwnEpoch(camera cluster.Camera, h hole) bool {
 // An owner that is cut off from the camera network reports its cameras as unreachable, and the
 // successor's success shows that the fault was not the camera's.
 func isOwnerReplacement(camera cluster.Camera, h hole) bool {
-	if h.before == nil || h.after == nil || h.before.Epoch == h.after.Epoch || h.End.Sub(h.Start) > maxHandoverDuration {
+	if h.before == nil || h.after == nil || h.before.Epoch == h.after.Epoch || h.End.Sub(h.Start) > gapcause.MaxHandoverDuration {
 		return false
 	}
 	_, successor := findUnplannedChange(camera, h)
@@ -224,7 +183,7 @@ func findFailedOwner(camera cluster.Camera, h hole) string {
 	if h.before == nil || h.after != nil && h.before.Epoch == h.after.Epoch {
 		return ""
 	}
-	if owner, successor := findUnplannedChange(camera, h); successor.OpenedAt.Sub(h.Start) <= maxHandoverDuration {
+	if owner, successor := findUnplannedChange(camera, h); successor.OpenedAt.Sub(h.Start) <= gapcause.MaxHandoverDuration {
 		return owner
 	}
 	return ""
@@ -238,7 +197,7 @@ func findUnplannedChange(camera cluster.Camera, h hole) (failedOwner string, suc
 		if epoch.Import || epoch.Number <= h.before.Epoch || h.after != nil && epoch.Number >= h.after.Epoch {
 			continue
 		}
-		if epoch.Owner != previous.Owner && !epoch.IsPlanned && epoch.OpenedAt.Sub(h.End) <= maxHandoverDuration {
+		if epoch.Owner != previous.Owner && !epoch.IsPlanned && epoch.OpenedAt.Sub(h.End) <= gapcause.MaxHandoverDuration {
 			return previous.Owner, epoch
 		}
 		previous = epoch
@@ -251,35 +210,10 @@ func findUnplannedChange(camera cluster.Camera, h hole) (failedOwner string, suc
 	return "", cluster.Epoch{}
 }
 
-func rankEvent(gap *cluster.Gap) int {
-	rank := rankClusterEvent
-	switch {
-	case gap.Cause == cluster.CauseStarting, gap.Cause == cluster.CauseCaptureFailover,
-		gap.Cause == cluster.CauseDiscontinuity:
-		return rankDerived // a new owner does not know why the video stopped
-	case isCameraFault(gap.Cause):
-		rank = rankCameraEvent
-	}
-	if gap.End != 0 {
-		rank++
-	}
-	return rank
-}
-
-func isCameraFault(cause cluster.GapCause) bool {
-	switch cause {
-	case cluster.CauseCameraUnreachable, cluster.CauseCameraStalled, cluster.CauseAuthenticationFailed,
-		cluster.CauseUnsupportedStream, cluster.CauseOverRate, cluster.CauseCorruptStream:
-		return true
-	default:
-		return false
-	}
-}
-
 // absorbFailedStart gives a first connection attempt the cause with which it failed.
 func absorbFailedStart(gaps []Gap) []Gap {
-	if len(gaps) > 1 && gaps[0].Cause == cluster.CauseStarting && isCameraFault(gaps[1].Cause) &&
-		gaps[0].End.Sub(gaps[0].Start) <= maxHandoverDuration {
+	if len(gaps) > 1 && gaps[0].Cause == cluster.CauseStarting && gaps[1].Cause.IsCameraFault() &&
+		gaps[0].End.Sub(gaps[0].Start) <= gapcause.MaxHandoverDuration {
 		gaps[1].Start = gaps[0].Start
 		return gaps[1:]
 	}

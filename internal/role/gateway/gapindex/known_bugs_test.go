@@ -10,7 +10,8 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// The camera is unreachable for 3 s and moves meanwhile, before another node confirms the outage.
+// The camera is unreachable for 3 s and moves meanwhile, before another node confirms the outage. Its owner has no
+// other camera, or is later than its peers.
 func TestShortCameraOutageAtAMoveKeepsItsCause(t *testing.T) {
 	gaps := FindGaps(completeFacts(Facts{
 		Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 13, 99)}},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/gapcause"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -37,11 +38,7 @@ type Log struct {
 }
 
 // Event is the part of a stored gap event that gives a cause.
-type Event struct {
-	Time clock.Time
-	Gap  *cluster.Gap
-	Node string // whose session had the gap, or empty
-}
+type Event = gapcause.Observation
 
 // ConvertEvents returns the gap events of capture nodes. A gateway cannot tell a dead owner from a cut-off one.
 func ConvertEvents(events []cluster.Event) []Event {

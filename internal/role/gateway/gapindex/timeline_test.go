@@ -36,6 +36,12 @@ func newNodeEvent(node string, start float64, cause cluster.GapCause) Event {
 	return event
 }
 
+func newConfirmedEvent(node string, start float64, cause cluster.GapCause) Event {
+	event := newNodeEvent(node, start, cause)
+	event.Gap.IsConfirmed = true
+	return event
+}
+
 func formatGaps(gaps []Gap) []string {
 	var lines []string
 	for _, gap := range gaps {
@@ -65,6 +71,9 @@ func TestFindGaps(t *testing.T) {
 	untilTen := Log{Runs: []segment.Run{newRun(1, 1, 0, 10)}}
 	oneEpoch := Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(1, 11, 50, 99)}}
 	shortFailover := Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 13, 99)}}
+	slowOwner := cluster.Camera{Epochs: []cluster.Epoch{
+		{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(17), MoveReason: cluster.MoveOwnerFailing},
+	}}
 	for name, test := range map[string]struct {
 		facts    Facts
 		expected []string
@@ -196,6 +205,27 @@ func TestFindGaps(t *testing.T) {
 			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(3, 1, 15, 99)}},
 			Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)},
 		}, []string{"10-15 capture_failover"}},
+		"an outage that the owner shared with its peers, and reconnected too slowly from": {Facts{
+			Camera: slowOwner, Log: shortFailover, Events: []Event{newConfirmedEvent("capture-0", 10, cluster.CauseCameraUnreachable)},
+		}, []string{"10-13 camera_unreachable"}},
+		"stalls at an owner that was later than its peers and lost the camera, and an earlier one": {Facts{
+			Camera: slowOwner, Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 1), newRun(1, 2, 2, 7), newRun(1, 3, 8, 10), newRun(2, 1, 13, 99)}},
+			Events: []Event{
+				newNodeEvent("capture-0", 1, cluster.CauseCameraStalled), newNodeEvent("capture-0", 7, cluster.CauseCameraStalled),
+				newNodeEvent("capture-0", 10, cluster.CauseCameraStalled),
+			},
+		}, []string{"1-2 camera_stalled", "7-8 capture_stalled", "10-13 capture_stalled"}},
+		"a stall shortly before its owner died": {Facts{
+			Camera: cluster.Camera{Epochs: []cluster.Epoch{
+				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(12), MoveReason: cluster.MoveOwnerDead},
+			}},
+			Log:    Log{Runs: []segment.Run{newRun(1, 1, 0, 7), newRun(1, 3, 8, 10), newRun(2, 1, 13, 99)}},
+			Events: []Event{newNodeEvent("capture-0", 7, cluster.CauseCameraStalled)},
+		}, []string{"7-8 camera_stalled", "10-13 capture_failover"}},
+		"an outage before the expiry time, between stored video": {Facts{
+			Log: Log{Runs: []segment.Run{newRun(1, 1, 1, 10), newRun(1, 11, 50, 99)}}, ExpiryTime: toTime(60),
+			Events: []Event{newEvent(10, cluster.CauseCameraUnreachable, 0)},
+		}, []string{"0-1 starting", "10-50 camera_unreachable"}},
 		"a failover during a long camera outage": {Facts{
 			Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 80, 99)}},
 			Events: []Event{
@@ -245,13 +275,13 @@ func TestGapsAreTheExactComplementOfRuns(t *testing.T) {
 			}
 			if rapid.IntRange(0, 4).Draw(t, "event") == 0 {
 				event := newEvent(second+rapid.Float64Range(0, 0.99).Draw(t, "offset"), causes.Draw(t, "cause"), 0)
-				facts.Events, hasCameraEvent = append(facts.Events, event), hasCameraEvent || isCameraFault(event.Gap.Cause)
+				facts.Events, hasCameraEvent = append(facts.Events, event), hasCameraEvent || event.Gap.Cause.IsCameraFault()
 			}
 		}
 		var intervals []clock.Interval
 		for _, gap := range FindGaps(completeFacts(facts)) {
 			require.NotEmpty(t, gap.Cause)
-			require.True(t, hasCameraEvent || !isCameraFault(gap.Cause), "the camera is blamed without evidence")
+			require.True(t, hasCameraEvent || !gap.Cause.IsCameraFault(), "the camera is blamed without evidence")
 			intervals = append(intervals, gap.Interval)
 		}
 		for _, run := range facts.Log.Runs {

@@ -68,7 +68,7 @@ func (c *Cameras) computeCoverage(cameras []Camera, now clock.Time) api.Coverage
 	for _, camera := range cameras {
 		site := findOrAppend(&coverage.Sites, siteIndexes, camera.Spec.Site, api.SiteCoverage{Site: camera.Spec.Site})
 		c.addToSite(site, camera, now)
-		key, message, since := classifyProblem(camera)
+		key, message, since := classifyProblem(camera, now)
 		if key.kind == "" {
 			continue
 		}
@@ -159,12 +159,16 @@ func countCamera(counts *api.CameraCounts, camera Camera) {
 }
 
 // classifyProblem returns a zero key for a camera without a problem.
-func classifyProblem(camera Camera) (key groupKey, message string, since clock.Time) {
+func classifyProblem(camera Camera, now clock.Time) (key groupKey, message string, since clock.Time) {
 	site, status := camera.Spec.Site, camera.Status
 	switch {
 	case status.State == cluster.CameraSpooling:
 		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStorageUnavailable))},
-			cmp.Or(status.Message, "video waits on the capture node for two record nodes: check the record nodes"), status.Since
+			cmp.Or(status.Message, "video waits on the capture node for two record nodes: check the record nodes"),
+			max(status.Since, now.Add(-status.RecordingLag))
+	case status.RecurringCause != "":
+		return groupKey{site, api.NotRecording, string(status.RecurringCause)},
+			cmp.Or(status.Message, "the camera keeps losing video: read its gaps and warnings"), status.RecurringSince
 	case status.State != cluster.CameraRecording:
 		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStarting))}, status.Message,
 			status.Since

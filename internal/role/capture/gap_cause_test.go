@@ -1,0 +1,99 @@
+package capture
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/gateway/gapindex"
+	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/nodetest"
+)
+
+// listGaps returns what a gateway lists, after the gap before the camera's first keyframe.
+func (c *testCluster) listGaps() []gapindex.Gap {
+	window := clock.Interval{End: clock.MaxTime}
+	coverage, err := c.reader.ListRuns(c.t.Context(), testCameraID, window)
+	require.NoError(c.t, err)
+	camera := c.getCamera()
+	camera.AdmittedAt = coverage.Runs[0].Start
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	events := slices.SortedStableFunc(slices.Values(c.gapEvents), func(a, b cluster.Event) int { return cmp.Compare(a.Time, b.Time) })
+	return gapindex.FindGaps(gapindex.Facts{
+		Camera: camera, Events: gapindex.ConvertEvents(events), Now: c.clock.Now(),
+		Log: gapindex.Log{Window: window, Runs: coverage.Runs, AcknowledgedUntil: coverage.AcknowledgedUntil},
+	})
+}
+
+// getListedCause returns the cause of the first gap whose start rounds to start.
+func (c *testCluster) getListedCause(start time.Duration) cluster.GapCause {
+	for _, gap := range c.listGaps() {
+		if gap.Start.Sub(c.origin).Round(time.Second) == start {
+			return gap.Cause
+		}
+	}
+	return ""
+}
+
+// The owner lacks the camera from 8 s on, and still does after a candidate has connected at its first attempt. Only its
+// peers' other cameras show whether the camera network was down meanwhile.
+func TestOwnerThatLosesATrialAfterAnOutageIsAtFaultOnlyIfItsPeersHadNone(t *testing.T) {
+	for arePeersLate, expected := range map[bool]cluster.GapCause{true: cluster.CauseCameraStalled, false: cluster.CauseCaptureStalled} {
+		for _, outageDuration := range []time.Duration{2 * time.Second, 10 * time.Second} {
+			clocktest.Run(t, func(t *testing.T) {
+				c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+				c.assignCamera("capture-0", "")
+				time.Sleep(8200 * time.Millisecond)
+				c.arePeersLate.Store(arePeersLate)
+				nodes[0].isStalled.Store(true)
+				time.Sleep(outageDuration)
+				c.arePeersLate.Store(false)
+				c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+				time.Sleep(10 * time.Second)
+				gaps := c.listGaps()
+				require.NotEmpty(t, gaps)
+				for _, gap := range gaps {
+					require.Equal(t, expected, gap.Cause)
+				}
+				require.True(t, c.hasGapEvent(expected, 8*time.Second), "the feed agrees with the list")
+			})
+		}
+	}
+}
+
+func TestSlowFirstHandshakeDoesNotMakeAFailoverTheCamerasFault(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(8200 * time.Millisecond)
+		c.arePeersLate.Store(true) // A first handshake is not compared.
+		nodes[0].crash()
+		nodes[1].isStalled.Store(true)
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(2 * time.Second)
+		nodes[1].isStalled.Store(false)
+		time.Sleep(10 * time.Second)
+		require.Len(t, c.listGaps(), 1)
+		require.Equal(t, cluster.CauseCaptureFailover, c.listGaps()[0].Cause)
+	})
+}
+
+// One large keyframe exceeds the credit until it is stored, and the camera then stalls.
+func TestOnlyALongWaitForCreditExplainsALoss(t *testing.T) {
+	for blockedDuration, expected := range map[time.Duration]cluster.GapCause{
+		5 * time.Millisecond: cluster.CauseCameraStalled, time.Second: cluster.CauseStorageUnavailable,
+	} {
+		p := newIdlePipeline(nodetest.NewEnv(t, "owner", cluster.RoleCapture), cluster.Camera{})
+		now := p.env.Clock.Now()
+		p.observer.observeBackpressure()
+		p.reception.recordBackpressure(clock.Interval{Start: now.Add(-blockedDuration), End: now})
+		p.reception.setStreamingSince(1)
+		require.Equal(t, expected, p.observer.explainLoss(cluster.Gap{Cause: cluster.CauseCameraStalled}, now.Add(-2*time.Second)).Cause)
+	}
+}

@@ -1,0 +1,44 @@
+# One author of gap causes
+
+## Problem
+
+Three parts decided a cause. The capture node chose one and later revised it, the new owner chose another, and the gateway overrode both. The revision reconstructed
+the planner's reasoning in an expression of 11 operands: a former owner that was still late after losing a trial took the blame for its whole gap.
+
+At 6,000 cameras a reboot of the core switch gave 185 wrong causes. The cameras returned within 2 s of each other, some nodes reconnected more slowly than others and lost
+trials, and each then relabelled 10 s in which no node had any camera as `capture_stalled`. A lost trial shows who was slower at the end of a gap, and nothing about its start.
+
+## Options
+
+| evidence that the camera, and not its node, was at fault | result |
+| --- | --- |
+| The gap's length | Rejected on paper. An outage of 2 s and the replacement of a node that is cut off take equally long. |
+| The candidate's failed attempts | Kept, but not enough: a trial that starts as the camera returns has none. |
+| The node's other cameras | Right for one camera or one site, and silent when all cameras vanish. |
+| The winner's other cameras | Rejected on paper. It cannot speak for a gap that ended before the move, and its report would be a gap event on the feed. |
+| The node's share of late cameras against the median node's | Chosen. It covers all three sizes of outage, and is the planner's own test for a failing node. |
+
+Each capture node reports that share, and control returns the lower median with every heartbeat. A node decides `IsConfirmed` once, and no event is revised. The epoch stores
+the reason of an unplanned move. `cluster/gapcause` then needs only a table. The stored form of gap events is unchanged, and old epochs have no reason, so old gaps keep their causes.
+
+The margin is 20 points, half of the planner's. An unconfirmed observation matters only beside an unplanned move, so a small margin errs toward the former behavior.
+A lost connection is published after 1 s, because that is how long a shared loss takes to reach the median.
+
+## What went wrong
+
+- The comparison was first made when the gap was published. A stall has its symptom only after 2 s, when the peers can have recovered from a short outage. Any tick from 1 s of silence on now counts.
+- Confirming every observation would have blamed cameras for a successor's slow first handshake. Only a gap that follows video is compared.
+
+## The other wrong causes
+
+| case | cause | fix |
+| --- | --- | --- |
+| An outage was `expired` in a signed manifest | Without a retention, the expiry time runs far ahead of deletion. | A gap expires only once the video before it is gone. |
+| Keyframes above 8 MiB left a camera `starting` | A loss was reported with the next intact keyframe. | A corrupt frame opens its gap at once. |
+| A camera that stopped was `over_rate` | One large keyframe had exceeded the credit for milliseconds. | Waits for credit explain a loss only from 250 ms in all. |
+| A full spool's gap became `capture_stalled` at a move | The revision. | Deleted. |
+
+## Limits
+
+A node with one camera has no comparison, and a route that fails between one node and a few cameras counts as theirs. Gateways still announce the gaps of cameras without
+a running owner on the feed; lists ignore those events.
