@@ -229,6 +229,9 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	if s.startup.isUnsettled {
 		origin = max(origin, position.latestOrigin)
 	}
+	if s.origin.mayBeSlow && !s.hasReport { // Only the latest arrivals then give an upper bound.
+		origin = max(origin, s.origin.window.bound)
+	}
 	captureTime := origin.Add(position.decode)
 	if s.lastTime != 0 { // A correction toward the past is spread over the next frames, at half their spacing.
 		captureTime = max(captureTime, min(s.lastTime.Add((position.decode-s.lastDecode)/2), position.sample.Arrival))
@@ -240,7 +243,8 @@ func (s *Session) AssignTime(position Position) (clock.Time, bool) {
 	// A decode time is an estimate, which can lie after the presentation time that bounds the origin.
 	captureTime = max(min(captureTime, position.sample.Arrival), s.lastTime.Add(minFrameSpacing))
 	s.presentationOffset = max(presentationTime.Sub(captureTime), 0)
-	s.timeError = max(captureTime.Sub(s.origin.earliest.Add(min(position.decode, position.presentation))), 0) + minTimeError
+	s.timeError = max(captureTime.Sub(s.origin.earliest.Add(min(position.decode, position.presentation))), 0) +
+		minTimeError + s.origin.getSlowClockAllowance()
 	s.lastTime, s.lastDecode = captureTime, position.decode
 	return captureTime, true
 }
@@ -252,15 +256,21 @@ func (s *Session) GetPresentationOffset() time.Duration { return s.presentationO
 func (s *Session) GetTimeError() time.Duration { return s.timeError }
 
 // GetLowerBoundGain returns how much the session's evidence has raised its lower bound so far. The time error of a
-// frame falls by each later increase of it.
-func (s *Session) GetLowerBoundGain() time.Duration { return s.origin.gain }
+// frame changes by the opposite of each later change of it.
+func (s *Session) GetLowerBoundGain() time.Duration {
+	return s.origin.gain - s.origin.getSlowClockAllowance()
+}
 
 // GetNextArrival returns when the next frame would arrive with the session's least delay, or zero before the first.
 func (s *Session) GetNextArrival() clock.Time {
 	if s.origin.latest == 0 {
 		return 0
 	}
-	return s.origin.latest.Add(s.origin.mediaTime + s.GetFrameInterval())
+	origin := s.origin.latest
+	if s.origin.mayBeSlow && !s.hasReport { // Any other session would become as late, so a move gains nothing.
+		origin = s.origin.lastBound
+	}
+	return origin.Add(s.origin.mediaTime + s.GetFrameInterval())
 }
 
 // Health describes the faults of a session's RTP clock.

@@ -28,6 +28,9 @@ const (
 	// A session that stays late without loss for this many windows has an RTP clock that paused or runs slow.
 	lateWindowsWithoutReports = 30
 	lateWindowsWithReports    = 300
+	// maxEarliness is how early a session can date frames before it recognizes a slow RTP clock: minLateness, and three
+	// windows at half the right rate.
+	maxEarliness = minLateness + 3*windowDuration/2
 	// minWrongRateCount is how many windows or reports in a row must show a wrong clock rate before it is reported.
 	minWrongRateCount = 5
 )
@@ -42,6 +45,9 @@ type originBounds struct {
 	mediaTime            time.Duration // of the newest frame
 	// slowRate is the drift allowance of an RTP clock that seems slow, and otherwise zero.
 	slowRate float64
+	// mayBeSlow is true while the lateness grows as with a slow RTP clock, and hasSeemedSlow once it has.
+	mayBeSlow, hasSeemedSlow bool
+	lastBound                clock.Time // the arrival time minus the media time of the newest frame
 	// doReportsAgree is true if the RTP clock kept pace with the camera's wall clock between its last two reports.
 	doReportsAgree   bool
 	disagreeingCount int // of consecutive reports that disagreed with the previous one
@@ -80,6 +86,9 @@ func (o *originBounds) observeFrame(position Position) {
 		o.previousBound, o.window = o.window.bound, window{start: arrival, bound: bound, mediaTime: o.mediaTime}
 	}
 	o.window.bound, o.window.hasLoss = min(o.window.bound, bound), o.window.hasLoss || position.LossBefore
+	if position.presentation >= o.mediaTime {
+		o.lastBound = bound
+	}
 	elapsed := float64(max(position.presentation-o.mediaTime, 0))
 	o.mediaTime = max(o.mediaTime, position.presentation)
 	o.latest = min(o.latest+clock.Time(elapsed*(maxDrift+o.slowRate)), bound)
@@ -126,6 +135,8 @@ func (o *originBounds) finishWindow(now clock.Time) {
 	} else {
 		o.lateCount++
 	}
+	o.mayBeSlow = lateness >= minTimeError && !o.window.hasLoss && growth > 0 && growth <= span*6/10 && o.isProportional(lateness)
+	o.hasSeemedSlow = o.hasSeemedSlow || o.mayBeSlow
 	o.updateSlowRate(lateness)
 	if o.slowRate > 0 || growth < -span/100 {
 		o.wrongRateCount++
@@ -134,14 +145,27 @@ func (o *originBounds) finishWindow(now clock.Time) {
 	}
 }
 
+// isProportional reports whether the session was timely only at its start, as with a slow clock, whose lateness is
+// proportional to the session's age.
+func (o *originBounds) isProportional(lateness time.Duration) bool {
+	age, timelyAge := o.window.start.Sub(o.initial.start), o.timelyUntil.Sub(o.initial.start)
+	return timelyAge.Seconds()*lateness.Seconds() <= 1.5*minTimeError.Seconds()*age.Seconds()
+}
+
+// getSlowClockAllowance returns how far the lower bounds are lowered. If the RTP clock may be slow, another session may have
+// dated the same frames too early, and a join has to recognize them.
+func (o *originBounds) getSlowClockAllowance() time.Duration {
+	if o.hasSeemedSlow && !o.doReportsAgree {
+		return maxEarliness
+	}
+	return 0
+}
+
 // updateSlowRate lets latest follow the arrivals while the RTP clock may be slow. A growing queue looks the same,
 // so earliest follows only by the part that exceeds maxQueueDelay.
 func (o *originBounds) updateSlowRate(lateness time.Duration) {
-	// A slow clock's lateness is proportional to the session's age, so it was timely only at the start.
-	age, timelyAge := o.window.start.Sub(o.initial.start), o.timelyUntil.Sub(o.initial.start)
-	isProportional := timelyAge.Seconds()*lateness.Seconds() <= 1.5*minTimeError.Seconds()*age.Seconds()
 	isSlow := o.lateCount >= lateWindowsWithReports ||
-		!o.doReportsAgree && (o.lateCount >= lateWindowsWithoutReports || o.lateCount >= 2 && isProportional)
+		!o.doReportsAgree && (o.lateCount >= lateWindowsWithoutReports || o.lateCount >= 2 && o.isProportional(lateness))
 	if isSlow {
 		o.latest, o.lateCount = o.window.bound, 0
 	} else if o.slowRate == 0 {
