@@ -1,9 +1,9 @@
-import { Bell, Lock, Video, VideoOff } from 'lucide-preact';
+import { Bell, Lock, TriangleAlert, Video, VideoOff } from 'lucide-preact';
 import { formatDateTime, formatLatency } from '../lib/format';
 import { getDuration } from '../lib/time';
 import type { TimelineEntry } from './entries';
 
-const ICONS = { recorded: Video, gap: VideoOff, hold: Lock, alert: Bell };
+const ICONS = { recorded: Video, unverified: TriangleAlert, gap: VideoOff, hold: Lock, alert: Bell };
 
 export function EntrySummary({ entry }: { entry: TimelineEntry }) {
   const Icon = ICONS[entry.kind];

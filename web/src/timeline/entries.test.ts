@@ -1,6 +1,6 @@
 import { expect, test } from 'vitest';
 import { encodeTime } from '../lib/time';
-import { convertGap, listEvents, mergeEntries, type TimelineEntry } from './entries';
+import { convertGap, convertTimeline, listEvents, mergeEntries, type TimelineEntry } from './entries';
 
 const VIEWPORT = { start: 0, end: 100_000 };
 
@@ -30,4 +30,19 @@ test('an open gap is listed at every later time', () => {
   expect(listEvents([createGap(10, 20), createGap(30, null)], { start: 1e12, end: 2e12 })).toMatchObject([
     { start: 30 },
   ]);
+});
+
+test('draws unverified video over the recorded video, and lists it', () => {
+  const encodeInterval = (start: number, end: number) => ({ start: encodeTime(start), end: encodeTime(end) });
+  const entries = convertTimeline({
+    ...encodeInterval(0, 9000),
+    recorded: [encodeInterval(0, 9000)],
+    unverified: [encodeInterval(2000, 3000)],
+    gaps: [],
+    holds: [],
+    alerts: [],
+    alerts_truncated: false,
+  });
+  expect(mergeEntries(entries, VIEWPORT, 100).map(({ kind }) => kind)).toEqual(['recorded', 'unverified']);
+  expect(listEvents(entries, VIEWPORT)).toMatchObject([{ start: 2000, end: 3000, title: 'Unverified video' }]);
 });

@@ -10,7 +10,7 @@ const EXPECTED_CAUSES = ['expired', 'starting', 'camera_removed', 'discontinuity
 
 export interface TimelineEntry extends Interval {
   key: string;
-  kind: 'recorded' | 'gap' | 'hold' | 'alert';
+  kind: 'recorded' | 'unverified' | 'gap' | 'hold' | 'alert';
   severity: Severity;
   title: string;
   detail?: string;
@@ -37,7 +37,7 @@ function dropLinkedAlerts(alerts: Alert[]): Alert[] {
 }
 
 /** Returns the entries in drawing order. */
-export function convertTimeline({ recorded, gaps, holds, alerts }: Timeline): TimelineEntry[] {
+export function convertTimeline({ recorded, unverified = [], gaps, holds, alerts }: Timeline): TimelineEntry[] {
   return [
     ...recorded.map((interval): TimelineEntry => ({
       ...parseInterval(interval),
@@ -45,6 +45,14 @@ export function convertTimeline({ recorded, gaps, holds, alerts }: Timeline): Ti
       kind: 'recorded',
       severity: 'info',
       title: 'Recorded',
+    })),
+    ...unverified.map((interval): TimelineEntry => ({
+      ...parseInterval(interval),
+      key: `unverified ${interval.start}`,
+      kind: 'unverified',
+      severity: 'warning',
+      title: 'Unverified video',
+      detail: 'The camera paused or discarded frames, so these pictures may be damaged.',
     })),
     ...gaps.map(convertGap),
     ...holds.map((hold): TimelineEntry => ({
@@ -86,7 +94,7 @@ export function mergeEntries(entries: TimelineEntry[], viewport: Interval, resol
   return merged;
 }
 
-/** Returns the alerts, holds and gaps that overlap interval, newest first. */
+/** Returns the alerts, holds, gaps and unverified intervals that overlap interval, newest first. */
 export function listEvents(entries: TimelineEntry[], interval: Interval): TimelineEntry[] {
   return entries
     .filter((entry) => entry.kind !== 'recorded' && hasOverlap(entry, interval))
