@@ -48,7 +48,7 @@ func (l Layout) getCredentialsPath(role cluster.Role) string {
 }
 
 func (l Layout) getLogPath(role cluster.Role) string {
-	return filepath.Join(l.getDataRoot(), string(role)+".log")
+	return filepath.Join(l.getDataRoot(), string(l.getProcessRole(role))+".log")
 }
 
 // listRoles returns the roles that have a configuration, in start order.

@@ -38,19 +38,21 @@ var rpcPortOffsets = map[cluster.Role]int{
 
 // MachineOptions are the flags that describe the machine being installed.
 type MachineOptions struct {
-	Layout        `embed:""`
-	Machine       string             `placeholder:"NAME" help:"Name of this machine, unique in the cluster. Its nodes are named NAME-ROLE. Default: the host name."`
-	FailureDomain node.FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones while two work. Default: the installed value, or else the machine is its own."`
-	Address       string             `placeholder:"HOST" help:"IP address or DNS name at which the other machines reach this one. Default: the address on the route to the control node, or this machine's only one."`
-	APIHost       []string           `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate. Default: those of the installed certificate."`
-	Disk          []string           `type:"path" placeholder:"DIR" help:"Directory for a record node's video. Repeat it for each disk. Default: in the data directory."`
-	Set           []string           `sep:"none" placeholder:"[ROLE.]FLAG=VALUE" help:"Flag of 'faircam node' for the configuration of one role or of all, such as record.disk-quota=40TB. Repeatable."`
-	BasePort      int                `default:"7300" help:"RPC port of control. Capture, record, detect and gateway use 10, 20, 30 and 40 more. Metrics are at RPC + 1, control's peers and joins at + 2 and + 3, and the API at the gateway's + 3."`
-	NoStart       bool               `help:"Only write the files. 'faircam start' starts the nodes later."`
-	Timeout       time.Duration      `default:"2m" help:"How long to wait for the control nodes, and for this machine's nodes to be ready."`
+	Layout            `embed:""`
+	Machine           string             `placeholder:"NAME" help:"Name of this machine, unique in the cluster. Its nodes are named NAME-ROLE. Default: the host name."`
+	FailureDomain     node.FailureDomain `placeholder:"NAME" help:"Rack or room of this machine. The two copies of a segment go to different ones while two work. Default: the installed value, or else the machine is its own."`
+	Address           string             `placeholder:"HOST" help:"IP address or DNS name at which the other machines reach this one. Default: the address on the route to the control node, or this machine's only one."`
+	APIHost           []string           `name:"api-host" placeholder:"HOST" help:"Further DNS name or IP address for the gateway's HTTPS certificate. Default: those of the installed certificate."`
+	Disk              []string           `type:"path" placeholder:"DIR" help:"Directory for a record node's video. Repeat it for each disk. Default: in the data directory."`
+	Set               []string           `sep:"none" placeholder:"[ROLE.]FLAG=VALUE" help:"Flag of 'faircam node' for the configuration of one role or of all, such as record.disk-quota=40TB. Repeatable."`
+	BasePort          int                `default:"7300" help:"RPC port of control. Capture, record, detect and gateway use 10, 20, 30 and 40 more. Metrics are at RPC + 1, control's peers and joins at + 2 and + 3, and the API at the gateway's + 3."`
+	SeparateProcesses bool               `help:"Give new record and detect nodes their own processes. By default, a capture node that is installed together with a record node runs both, which saves CPU."`
+	NoStart           bool               `help:"Only write the files. 'faircam start' starts the nodes later."`
+	Timeout           time.Duration      `default:"2m" help:"How long to wait for the control nodes, and for this machine's nodes to be ready."`
 
-	roles    []cluster.Role
-	settings []setting
+	roles       []cluster.Role
+	hostedRoles []cluster.Role
+	settings    []setting
 	// installedAddress is the host in the installed configurations. With findsAddress it is not the default of Address.
 	installedAddress string
 	findsAddress     bool
@@ -178,6 +180,12 @@ func (o *MachineOptions) buildConfig(role cluster.Role, membership enrollment.Me
 		config["failure-domain"] = string(o.FailureDomain)
 	}
 	switch {
+	case role == cluster.RoleCapture && len(o.hostedRoles) > 0:
+		var paths []string
+		for _, hosted := range o.hostedRoles {
+			paths = append(paths, o.getConfigPath(hosted))
+		}
+		config[withFlag] = paths
 	case role == cluster.RoleControl:
 		config["peer-listen"], config["peer-advertise"] = o.buildAddress(listenHost, role, peerPortOffset),
 			o.buildAddress(o.Address, role, peerPortOffset)

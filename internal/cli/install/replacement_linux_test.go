@@ -44,11 +44,12 @@ func TestReplacedMachineCannotUseItsNamesAgain(t *testing.T) {
 		isReplaced := member.Machine == "m3" && member.Role != "detect"
 		require.Equal(t, isReplaced, strings.HasPrefix(member.Address, m.subnet+".4:"), member.Name)
 	}
-	for _, role := range []string{"record", "capture", "control"} {
+	for role, logName := range map[string]string{"record": "capture", "capture": "capture", "control": "control"} {
 		// A node unlocks its directory before it prints its error.
 		clitest.WaitUntil(t, "the replaced "+role+" node has exited and named its replacement", func() bool {
 			return node.FindLockHolder(m.GetPath("m3/"+role)) == 0 &&
-				strings.Contains(m.ReadFile("m3/"+role+".log"), "was replaced by the one at "+m.subnet+".4:")
+				strings.Contains(strings.ReplaceAll(m.ReadFile("m3/"+logName+".log"), `\"`, `"`),
+					`"m3-`+role+`" was replaced by the one at `+m.subnet+".4:")
 		})
 	}
 	m.Run(m.buildArguments(5, "join", first.JoinToken, "--roles", "detect")...)

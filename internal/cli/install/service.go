@@ -1,8 +1,10 @@
 package install
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -42,7 +44,7 @@ func (c *StartCommand) Run(ctx context.Context) error {
 // StopCommand is `faircam stop`.
 type StopCommand struct {
 	Layout `embed:""`
-	Roles  []cluster.Role `arg:"" optional:"" help:"Roles to stop. Default: all that are installed."`
+	Roles  []cluster.Role `arg:"" optional:"" help:"Roles to stop, with those that share their process. Default: all that are installed."`
 }
 
 // Run stops the nodes in reverse start order. Each hands over its work first.
@@ -66,26 +68,27 @@ func (l Layout) startNodes(ctx context.Context, roles []cluster.Role, timeout ti
 	if err != nil {
 		return err
 	}
+	processes := l.groupByProcess(roles)
 	if l.usesSystemd() {
-		if err := enableUnits(ctx, executable, roles); err != nil {
+		if err := l.enableUnits(ctx, executable, slices.Sorted(maps.Keys(processes))); err != nil {
 			return err
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, role := range roles {
-		group.Go(func() error { return l.startNode(ctx, executable, role) })
+	for role, members := range processes {
+		group.Go(func() error { return l.startProcessAndWait(ctx, executable, role, members) })
 	}
 	return group.Wait()
 }
 
-func (l Layout) startNode(ctx context.Context, executable string, role cluster.Role) error {
+// startProcessAndWait starts the process of role unless it runs, and waits until the nodes of members are ready.
+func (l Layout) startProcessAndWait(ctx context.Context, executable string, role cluster.Role, members []cluster.Role) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	config, err := loadNodeConfig(l.getConfigPath(role))
-	if err != nil {
+	if _, err := loadNodeConfig(l.getConfigPath(role)); err != nil {
 		return err
 	}
-	if !l.usesSystemd() && config.findProcess() == 0 {
+	if !l.usesSystemd() && l.findProcess(role) == 0 {
 		process, err := l.startProcess(ctx, executable, role)
 		if err != nil {
 			return fmt.Errorf("start the %s node: %w", role, err)
@@ -95,9 +98,15 @@ func (l Layout) startNode(ctx context.Context, executable string, role cluster.R
 			cancel(fmt.Errorf("it has exited (%s)", process.ProcessState))
 		}()
 	}
-	if err := waitUntil(ctx, config.isReady); err != nil {
-		return fmt.Errorf("the node of %s is not ready: %w; fix the cause and run `faircam start`; %s", l.getConfigPath(role),
-			err, l.describeLog(role))
+	for _, member := range members {
+		config, err := loadNodeConfig(l.getConfigPath(member))
+		if err != nil {
+			return err
+		}
+		if err := waitUntil(ctx, config.isReady); err != nil {
+			return fmt.Errorf("the node of %s is not ready: %w; fix the cause and run `faircam start`; %s",
+				l.getConfigPath(member), err, l.describeLog(role))
+		}
 	}
 	return nil
 }
@@ -124,20 +133,20 @@ func (l Layout) startProcess(ctx context.Context, executable string, role cluste
 
 func (l Layout) stopNode(ctx context.Context, role cluster.Role) error {
 	if l.usesSystemd() {
-		return runProgram(ctx, "systemctl", "stop", getUnitName(role))
+		return runProgram(ctx, "systemctl", "stop", getUnitName(l.getProcessRole(role)))
 	}
 	config, err := loadNodeConfig(l.getConfigPath(role))
 	if err != nil {
 		return err
 	}
-	pid := config.findProcess()
+	pid := cmp.Or(config.findProcess(), l.findProcess(role))
 	if pid == 0 {
 		return nil
 	}
 	if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
 		return err
 	}
-	return waitUntil(ctx, func() bool { return config.findProcess() != pid })
+	return waitUntil(ctx, func() bool { return l.findProcess(role) != pid })
 }
 
 func (l Layout) describeLog(role cluster.Role) string {

@@ -133,7 +133,7 @@ func (l Layout) readMetrics(ctx context.Context, role cluster.Role) ([]byte, err
 
 func (l Layout) readLog(ctx context.Context, role cluster.Role) ([]byte, error) {
 	if l.usesSystemd() {
-		return exec.CommandContext(ctx, "journalctl", "--unit", "faircam@"+string(role), "--lines", "50000", "--output",
+		return exec.CommandContext(ctx, "journalctl", "--unit", getUnitName(l.getProcessRole(role)), "--lines", "50000", "--output",
 			"cat").Output()
 	}
 	file, err := os.Open(l.getLogPath(role))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,6 +26,8 @@ const (
 	// captureOrdering makes a machine that shuts down stop its capture node first, which needs the
 	// others to hand over its cameras.
 	captureOrdering = "[Unit]\nAfter=faircam@control.service faircam@record.service\n"
+	// hostedUnit keeps the unit of a node that runs in the capture node's process from taking that node's lock.
+	hostedUnit = "[Unit]\nDescription=faircam %i node, which runs in faircam@capture.service\nRefuseManualStart=yes\n"
 )
 
 // usesSystemd makes the test that sd_booted(3) documents.
@@ -33,10 +36,16 @@ func (l Layout) usesSystemd() bool { return l.isSystem() && fileExists("/run/sys
 func getUnitName(role cluster.Role) string { return "faircam@" + string(role) + ".service" }
 
 // buildUnitFiles returns the content of the files that belong in unitDirectory, by relative path.
-func buildUnitFiles(executable string) map[string]string {
+func buildUnitFiles(executable string, hostedRoles ...cluster.Role) map[string]string {
 	files := map[string]string{getUnitName(cluster.RoleCapture) + ".d/ordering.conf": captureOrdering}
 	for _, role := range enrollment.AllRoles {
 		files[getUnitName(role)+".d/timer-slack.conf"] = fmt.Sprintf("[Service]\nTimerSlackNSec=%d\n", node.GetTimerSlack(role))
+	}
+	for _, role := range node.HostedRoles {
+		path := getUnitName(role) + ".d/hosted.conf"
+		if files[path] = ""; slices.Contains(hostedRoles, role) {
+			files[path] = hostedUnit
+		}
 	}
 	if executable != packagedExecutable || !fileExists(packagedUnitPath) {
 		quoted := strings.ReplaceAll(strconv.Quote(executable), "%", "%%")
@@ -45,8 +54,9 @@ func buildUnitFiles(executable string) map[string]string {
 	return files
 }
 
-func enableUnits(ctx context.Context, executable string, roles []cluster.Role) error {
-	for name, content := range buildUnitFiles(executable) {
+func (l Layout) enableUnits(ctx context.Context, executable string, roles []cluster.Role) error {
+	hostedRoles := slices.DeleteFunc(l.listRoles(), func(role cluster.Role) bool { return l.getProcessRole(role) == role })
+	for name, content := range buildUnitFiles(executable, hostedRoles...) {
 		path := filepath.Join(unitDirectory, name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 			return err
@@ -57,6 +67,11 @@ func enableUnits(ctx context.Context, executable string, roles []cluster.Role) e
 	}
 	if err := runProgram(ctx, "systemctl", "daemon-reload"); err != nil {
 		return err
+	}
+	for _, role := range hostedRoles { // It may have had its own process before.
+		if err := runProgram(ctx, "systemctl", "disable", "--now", getUnitName(role)); err != nil {
+			return err
+		}
 	}
 	arguments := []string{"enable", "--now"}
 	for _, role := range roles {

@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -122,17 +123,24 @@ func runTogether(ctx context.Context, nodes []*runningNode) error {
 
 	hostedContext, stopHosted := context.WithCancelCause(context.WithoutCancel(ctx))
 	failures := make([]error, len(nodes))
+	var exitedCount atomic.Int32
+	runNode := func(ctx context.Context, index int) {
+		running := nodes[index]
+		failures[index] = nameFailedNode(running.env.Config, running.run(ctx))
+		isAborted := running.env.aborted.Err() != nil
+		if isAborted { // A restart would not help it, so the other nodes go on.
+			running.env.Logger.Error("node exited", "error", failures[index])
+		}
+		running.close()
+		if int(exitedCount.Add(1)) == len(nodes) || failures[index] != nil && !isAborted {
+			stop(nil)
+		}
+	}
 	var group sync.WaitGroup
 	for index := 1; index < len(nodes); index++ {
-		group.Go(func() {
-			failures[index] = nameFailedNode(nodes[index].env.Config, nodes[index].run(hostedContext))
-			stop(nil)
-		})
+		group.Go(func() { runNode(hostedContext, index) })
 	}
-	if failures[0] = nodes[0].run(hostContext); failures[0] != nil {
-		stop(nil)
-	}
-	nodes[0].close()
+	runNode(hostContext, 0)
 	<-ctx.Done()
 	stopHosted(context.Cause(ctx))
 	group.Wait()
@@ -141,7 +149,7 @@ func runTogether(ctx context.Context, nodes []*runningNode) error {
 
 func nameFailedNode(config Config, err error) error {
 	if err != nil && config.IsHosted {
-		return fmt.Errorf("%s node %q of --with: %w", config.Role, config.Name, err)
+		return fmt.Errorf("%s node %q, which --with runs in this process: %w", config.Role, config.Name, err)
 	}
 	return err
 }
