@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime/metrics"
@@ -64,7 +63,7 @@ func runPhases(ctx context.Context, parsed options) error {
 		name string
 		run  func(context.Context) error
 	}{
-		{"history", r.addHistory}, {"register", r.registerMachines}, {"admit", r.admitCameras},
+		{"register", r.registerMachines}, {"admit", r.admitCameras},
 		{"idle", func(context.Context) error { return nil }},
 		{"machine fails", func(ctx context.Context) error { return r.failMachines(ctx, r.emulators[0]) }},
 		{"rack fails", func(ctx context.Context) error { return r.failMachines(ctx, r.emulators[2]) }},
@@ -74,9 +73,7 @@ func runPhases(ctx context.Context, parsed options) error {
 		}},
 		{"control restarts", r.restartControlNodes},
 	} {
-		if phase.name == "history" && r.OldEpochs == 0 {
-			continue
-		} else if err := r.measurePhase(ctx, phase.name, phase.run); err != nil {
+		if err := r.measurePhase(ctx, phase.name, phase.run); err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
 	}
@@ -216,30 +213,6 @@ func (r *rig) registerMachines(ctx context.Context) error {
 	})
 }
 
-// admitCameras returns once each has a writer. A site has 40 cameras, and one in 20 is critical and sends 14 Mbit/s.
-func (r *rig) admitCameras(ctx context.Context) error {
-	puts, ids := make([]controlclient.CameraPut, r.Cameras), make([]string, r.Cameras)
-	for index := range puts {
-		id := getCameraID(index)
-		spec := cluster.CameraSpec{
-			MainURL: "rtsp://camera.invalid/" + id + "/main", SubURL: "rtsp://camera.invalid/" + id + "/sub", Name: id,
-			Site: fmt.Sprint("site-", index/40), BitrateMbps: 2 + 3*rand.Float64(), Priority: cluster.PriorityNormal,
-			Detector: cluster.DetectorSynthetic,
-		}
-		if index%20 == 0 {
-			spec.BitrateMbps, spec.Priority = 14, cluster.PriorityCritical
-		}
-		puts[index], ids[index] = controlclient.CameraPut{ID: id, Spec: spec}, id
-	}
-	results, err := r.gateway.PutCameras(ctx, puts, false)
-	if index := slices.IndexFunc(results, func(result controlclient.PutResult) bool { return result.Err != nil }); index >= 0 {
-		return results[index].Err
-	} else if err != nil {
-		return err
-	}
-	return r.waitForWriters(ctx, ids, nil)
-}
-
 // waitForWriters waits until each camera of ids has only one open epoch, of an owner that is not in failedOwners.
 func (r *rig) waitForWriters(ctx context.Context, ids []string, failedOwners map[string]bool) error {
 	return waitUntil(ctx, 10*time.Millisecond, func() bool {
@@ -297,38 +270,4 @@ func (r *rig) restartControlNodes(ctx context.Context) error {
 		node.kill()
 	}
 	return errors.Join(r.startControlNodes(ctx), r.waitForLeader(ctx))
-}
-
-func getCameraID(index int) string { return fmt.Sprintf("camera-%05d", index) }
-
-// addHistory stores each camera as a removed one with OldEpochs sealed epochs on random machines, as a backup would.
-func (r *rig) addHistory(ctx context.Context) error {
-	now, length := r.gatewayEnv.Clock.Now(), 14*24*time.Hour/time.Duration(r.OldEpochs+1)
-	request := controlclient.RecoverRequest{FromBackup: true}
-	for index := range r.Cameras {
-		camera := &cluster.Camera{ID: getCameraID(index), Revision: 1, RemovedAt: now, Spec: cluster.CameraSpec{BitrateMbps: 4}}
-		for range r.OldEpochs {
-			start, machine := now.Add(time.Duration(len(camera.Epochs)-r.OldEpochs)*length), rand.IntN(r.Machines)
-			camera.LastEpoch++
-			epoch := cluster.Epoch{
-				Number: camera.LastEpoch, Owner: getNodeName(cluster.RoleCapture, machine), OpenedAt: start,
-				Seal: &cluster.Seal{LastSequence: 1, Start: start, End: start.Add(length), SealedAt: start.Add(length)},
-			}
-			for _, offset := range rand.Perm(24)[:4] {
-				epoch.Nodeset = append(epoch.Nodeset, getNodeName(cluster.RoleRecord, (machine+offset)%r.Machines))
-			}
-			camera.Epochs = append(camera.Epochs, epoch)
-		}
-		if request.Cameras = append(request.Cameras, camera); len(request.Cameras) < 250 && index < r.Cameras-1 {
-			continue
-		}
-		response, err := controlclient.ExecuteMethod.Call(ctx, r.gatewayEnv.Client, r.gatewayEnv.ControlAddresses[0],
-			controlclient.Request{Recover: &request})
-		if request.Cameras = nil; err != nil {
-			return err
-		} else if response.Err != nil {
-			return response.Err
-		}
-	}
-	return r.waitForLeader(ctx)
 }
