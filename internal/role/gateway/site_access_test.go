@@ -77,7 +77,9 @@ func TestAccessFollowsTheSiteAtTheTimeOfRecording(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, send(east, path).status, path)
 	}
 	require.Contains(t, send(east, "/cameras/a/video.mp4").body, string(eastPicture))
-	for _, path := range []string{"/cameras/a/video.mp4", "/cameras/a/evidence.zip", "/cameras/a/timeline", "/audit"} {
+	require.Contains(t, f.get("/cameras/a/segments.tar").body, string(eastPicture))
+	for _, path := range []string{"/cameras/a/video.mp4", "/cameras/a/evidence.zip", "/cameras/a/timeline", "/audit",
+		"/cameras/a/segments.tar"} {
 		response := send(west, path)
 		require.Equal(t, http.StatusOK, response.status, path)
 		require.NotContains(t, response.body, string(eastPicture), path)
@@ -100,6 +102,7 @@ func TestAccessFollowsTheSiteAtTheTimeOfRecording(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(f.get("/cameras/a/segments").body), &segments))
 	require.Equal(t, http.StatusForbidden, send(west, "/cameras/a/segments/"+segments.Items[0].ID).status)
 	require.Equal(t, http.StatusOK, send(west, "/cameras/a/segments/"+segments.Items[1].ID).status)
+	require.Contains(t, send(west, "/cameras/a/segments.tar").body, segments.Items[1].ID)
 }
 
 func TestReusedCameraIDGivesNoAccessToTheEarlierCamerasEvents(t *testing.T) {
