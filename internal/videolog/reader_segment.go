@@ -221,7 +221,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 // isDeleted reports whether deletion explains why no answering member has a segment. A read by ID has no Size and only
 // its epoch's times, so with one silent member the other holder's answer decides.
 func (r *Reader) isDeleted(id segment.Header, deletion protocol.LastDeletion, silentCount int) bool {
-	if id.Size == 0 && silentCount < protocol.CopyCount {
+	if id.Size == 0 && !cluster.GetRedundancy().CanLoseVideo(silentCount) {
 		silentCount = 0
 	}
 	return deletion.Covers(id.Epoch, id.Sequence, id.End) &&

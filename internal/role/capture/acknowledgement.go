@@ -8,7 +8,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -66,7 +65,7 @@ func (o *ownership) isReplicated(info videolog.SegmentInfo) bool {
 		node, _ := o.control.GetNode(member)
 		return node.DownSince != 0
 	})
-	return len(info.Machines) >= protocol.CopyCount &&
+	return len(info.Machines) >= cluster.WriteCopyCount &&
 		(epoch.Domains == nil || epoch.HasWriteQuorum(info.Nodes) || !epoch.HasWriteQuorum(running))
 }
 

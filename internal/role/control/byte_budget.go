@@ -46,7 +46,7 @@ func (e *spaceEstimator) computeBudgetExpiry() (expiryTime clock.Time) {
 	fitsOneDomain := func() bool {
 		for domain, domainLimit := range domainLimits {
 			// Video outside the domain is a second or third copy, so two copies of all take at least the greater of these.
-			twiceOutsideBytes := placement.CopyCount * (totalBytes - domainBytes[domain])
+			twiceOutsideBytes := cluster.WriteCopyCount * (totalBytes - domainBytes[domain])
 			if max(domainBytes[domain], twiceOutsideBytes) <= int64(domainLimit) && twiceOutsideBytes <= limit {
 				return true
 			}

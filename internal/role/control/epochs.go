@@ -6,7 +6,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 // epochService opens and seals epochs, and changes the nodesets of sealed ones.
@@ -36,9 +35,9 @@ func (e *epochService) openEpoch(caller string, request *controlclient.OpenEpoch
 		}
 	}
 	nodeset := e.nodesets.chooseNodeset(&camera, caller)
-	if len(nodeset) < placement.CopyCount {
+	if len(nodeset) < cluster.WriteCopyCount {
 		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d",
-			camera.ID, placement.CopyCount, len(nodeset))
+			camera.ID, cluster.WriteCopyCount, len(nodeset))
 	}
 	if e.recovery.mayLackEpochs() {
 		return 0, errSnapshotsUnmerged

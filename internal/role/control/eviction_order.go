@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
@@ -27,7 +28,7 @@ func (p *nodesetPolicy) findNodesWithOldestVideo() []string {
 	names := slices.SortedFunc(maps.Keys(oldestEnds), func(a, b string) int {
 		return cmp.Or(cmp.Compare(oldestEnds[a], oldestEnds[b]), cmp.Compare(a, b))
 	})
-	names = names[:min(len(names), placement.CopyCount)]
+	names = names[:min(len(names), cluster.WriteCopyCount)]
 	if !slices.ContainsFunc(names, func(name string) bool { return p.store.load.GetCameraCount(name) == 0 }) {
 		return nil
 	}

@@ -104,7 +104,7 @@ func (p *nodesetPolicy) omitFailingNodes(subset []placement.Member) []placement.
 			machines[member.Node.Machine], domains[member.Node.GetFailureDomain()] = true, true
 		}
 	}
-	if len(machines) < p.config.NodesetSize || len(domains) < placement.CopyCount {
+	if len(machines) < p.config.NodesetSize || len(domains) < cluster.WriteCopyCount {
 		return subset
 	}
 	return others

@@ -50,6 +50,6 @@ func estimateHeldBytes(camera *cluster.Camera) float64 {
 		end := min(interval.End, cmp.Or(camera.RemovedAt, clock.MaxTime))
 		seconds += max(end.Sub(max(interval.Start, camera.AdmittedAt)), 0).Seconds()
 	}
-	return placement.CopyCount * seconds *
+	return cluster.WriteCopyCount * seconds *
 		placement.GetDemand(&camera.Spec).GetStoredBytesPerSecond(placement.DefaultSegmentDuration)
 }

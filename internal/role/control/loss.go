@@ -9,7 +9,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/role/control/placement"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -133,7 +132,7 @@ func (a *inventoryAudit) findLosses(camera *cluster.Camera, inventories map[uint
 // findDisplacedUntil returns the time up to which evictions explain both copies of missing, or one if a silent member may
 // have the other. Without a retention that is the end of what the disks hold, which the byte budget only estimates.
 func (i *epochInventory) findDisplacedUntil(missing segment.Run) clock.Time {
-	copyCount := placement.CopyCount - min(len(i.silentMembers), 1)
+	copyCount := cluster.WriteCopyCount - min(len(i.silentMembers), 1)
 	if len(i.evictedRuns) < copyCount {
 		return 0
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
-	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 // A state that was restored, recovered or rolled back lacks later epochs. Invariants:
@@ -85,7 +84,7 @@ func (g *recoveryGuard) mayLackEpochs() bool {
 	g.finishCompleteRestore()
 	if g.mergedNodes != nil {
 		mergedCount, awaited := g.listAwaitedRecordNodes()
-		if mergedCount > 0 && g.countAwaited(awaited) < placement.CopyCount {
+		if mergedCount > 0 && !cluster.GetRedundancy().CanLoseVideo(g.countAwaited(awaited)) {
 			g.mergedNodes = nil
 			g.finishRecovery()
 		}
@@ -104,7 +103,8 @@ func (s *state) getEpochsLostSince() clock.Time {
 
 // areSnapshotsMerging returns cluster.Settings.AreSnapshotsMerging.
 func (s *state) areSnapshotsMerging() bool {
-	return s.header.IsRecoveryUnmerged && !s.header.isRestoring() && s.countAbsentRecordNodes() < placement.CopyCount
+	return s.header.IsRecoveryUnmerged && !s.header.isRestoring() &&
+		!cluster.GetRedundancy().CanLoseVideo(s.countAbsentRecordNodes())
 }
 
 // finishRecovery stops waiting for the record nodes that are down.
@@ -141,7 +141,7 @@ func (g *recoveryGuard) countAwaited(awaited []string) int {
 func (g *recoveryGuard) addRecoveryWarning(status *statusBuilder) {
 	_, awaited := g.listAwaitedRecordNodes()
 	count := g.countAwaited(awaited)
-	if !g.store.header.IsRecoveryUnmerged || count < placement.CopyCount {
+	if !g.store.header.IsRecoveryUnmerged || !cluster.GetRedundancy().CanLoseVideo(count) {
 		return
 	}
 	remedy := "run `faircam accept-credentials`"

@@ -6,7 +6,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// Each acknowledged segment is on placement.CopyCount record nodes, which know its epoch, however small its nodeset. So a
+// Each acknowledged segment is on WriteCopyCount record nodes, which know its epoch, however small its nodeset. So a
 // state that waits until fewer are missing has every epoch with video. It may not know those nodes by name.
 
 // lostMembership counts the record nodes of a lost state, from a restore or recovery until control stops waiting.

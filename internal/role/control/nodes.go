@@ -109,9 +109,9 @@ func (n *nodeService) checkRemainingMachines(leaving cluster.Node) *controlclien
 		}
 	}
 	switch {
-	case leaving.Role == cluster.RoleRecord && len(machines) < placement.CopyCount:
+	case leaving.Role == cluster.RoleRecord && len(machines) < placement.GetMinMachineCount(leaving.Role):
 		return controlclient.ErrConflict.WithMessage("without node %q fewer than %d record machines remain: add one first",
-			leaving.Name, placement.CopyCount)
+			leaving.Name, placement.GetMinMachineCount(leaving.Role))
 	case leaving.Role == cluster.RoleControl && availableCount <= remainingCount/2:
 		return controlclient.ErrConflict.WithMessage(
 			"without node %q the control nodes have no quorum: add or start one first", leaving.Name)

@@ -46,7 +46,7 @@ func (p *nodesetPolicy) markOutdatedNodesets() {
 	}
 	best := rateNodeset(slices.Collect(maps.Keys(usable)), usable)
 	best.memberCount, best.pairCount = min(best.memberCount, p.config.NodesetSize),
-		min(best.memberCount, placement.CopyCount)
+		min(best.memberCount, cluster.WriteCopyCount)
 	isStable := p.areRecordNodesStable()
 	canSpan := isStable && !p.isOneDomainAllowed() && placement.CountDomains(p.store.getLayout().ListWritableNodes()) > 1
 	markedCount, pendingCount, remainingProposals := 0, 0, maxProposals
@@ -92,7 +92,7 @@ func (p *nodesetPolicy) needsPlainEpoch(camera *cluster.Camera, epoch *cluster.E
 		})
 	}
 	return epoch.Domains != nil && !epoch.HasWriteQuorum(listRunning(epoch.Nodeset)) &&
-		len(listRunning(p.chooseNodeset(camera, epoch.Owner))) >= placement.CopyCount
+		len(listRunning(p.chooseNodeset(camera, epoch.Owner))) >= cluster.WriteCopyCount
 }
 
 // needsSpanningEpoch reports whether the epoch accepts two copies in one failure domain, although its writer
@@ -103,7 +103,7 @@ func (p *nodesetPolicy) needsSpanningEpoch(epoch *cluster.Epoch) bool {
 
 // nodesetRating counts the usable machines of a nodeset, those among its first two members, and their failure
 // domains up to placement.SpreadDomainCount. spaceCount counts the domains with space on a running node,
-// up to placement.CopyCount.
+// up to WriteCopyCount.
 type nodesetRating struct{ memberCount, pairCount, domainCount, spaceCount int }
 
 func rateNodeset(nodeset []string, usable map[string]*cluster.Node) (rating nodesetRating) {
@@ -115,11 +115,11 @@ func rateNodeset(nodeset []string, usable map[string]*cluster.Node) (rating node
 			continue
 		}
 		machines = append(machines, node.Machine)
-		if index < placement.CopyCount {
+		if index < cluster.WriteCopyCount {
 			rating.pairCount++
 		}
 		if node.DownSince == 0 && !node.Capacity.IsFull && node.GetFailureDomain() != domainWithSpace {
-			domainWithSpace, rating.spaceCount = node.GetFailureDomain(), min(rating.spaceCount+1, placement.CopyCount)
+			domainWithSpace, rating.spaceCount = node.GetFailureDomain(), min(rating.spaceCount+1, cluster.WriteCopyCount)
 		}
 		if !slices.Contains(domains, node.GetFailureDomain()) {
 			domains = append(domains, node.GetFailureDomain())

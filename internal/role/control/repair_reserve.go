@@ -57,10 +57,11 @@ func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[strin
 	if cameraBytes > limit.MachineAmount {
 		retentionScale = limit.MachineAmount / cameraBytes
 	}
+	spaceFactor := cluster.GetRedundancy().GetSpaceFactor()
 	need := spaceNeed{
 		retention: retention, rates: e.measureRates(), retentionScale: retentionScale,
 		// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.
-		heldBytes: min(e.store.holdIndex.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / placement.CopyCount,
+		heldBytes: min(e.store.holdIndex.heldBytes, max(limit.MachineAmount-cameraBytes, 0)) / spaceFactor,
 	}
 	nodes, reports := e.store.getLayout().ListNodes(cluster.RoleRecord), e.listRecordReports()
 	reservedBytes := map[string]int64{}
@@ -72,7 +73,7 @@ func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[strin
 			}
 		}
 	}
-	reserveSpace(nodes, placement.CopyCount)
+	reserveSpace(nodes, spaceFactor)
 	for _, domain := range e.listDomainsWithMostSpace(reports) {
 		reserveSpace(slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool {
 			return node.GetFailureDomain() == domain
@@ -86,7 +87,7 @@ func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[strin
 	}
 	for _, node := range nodes {
 		if node.CanTakeWork() && node.Capacity.DiskBytes > 0 {
-			reserveSpace([]cluster.Node{node}, min(placement.CopyCount*float64(node.Capacity.DiskBytes)/writableBytes, 1))
+			reserveSpace([]cluster.Node{node}, min(spaceFactor*float64(node.Capacity.DiskBytes)/writableBytes, 1))
 		}
 	}
 	return reservedBytes
@@ -101,7 +102,7 @@ func (s *diskSpaceState) getReservedBytes(name string, availableBytes int64) int
 	return s.reservedBytes[name] + max(availableBytes-s.availableBytes[name], 0)
 }
 
-// listDomainsWithMostSpace returns the CopyCount failure domains with the most available space, which are those that
+// listDomainsWithMostSpace returns the WriteCopyCount failure domains with the most available space, which are those that
 // can have more than one copy needs. It returns none if only one domain takes writes, because both copies go there.
 func (e *spaceEstimator) listDomainsWithMostSpace(reports map[string]*cluster.RecordReport) []string {
 	availableBytes := map[string]int64{}
@@ -110,12 +111,12 @@ func (e *spaceEstimator) listDomainsWithMostSpace(reports map[string]*cluster.Re
 			availableBytes[node.GetFailureDomain()] += report.AvailableBytes
 		}
 	}
-	if len(availableBytes) < placement.CopyCount {
+	if len(availableBytes) < cluster.WriteCopyCount {
 		return nil
 	}
 	return slices.SortedFunc(maps.Keys(availableBytes), func(a, b string) int {
 		return cmp.Or(cmp.Compare(availableBytes[b], availableBytes[a]), cmp.Compare(a, b))
-	})[:placement.CopyCount]
+	})[:cluster.WriteCopyCount]
 }
 
 // computeReservedShare returns the share of the available space of nodes that copyCount copies of need will take.

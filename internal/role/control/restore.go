@@ -12,7 +12,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/pki"
-	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 // A backup lacks later revocations, so a restored state suspends every earlier credential from its first transaction
@@ -172,7 +171,7 @@ func (g *recoveryGuard) acceptCredentials() {
 // finishCompleteRestore ends a restore whose missing record nodes are too few to be the only ones that know an epoch.
 func (g *recoveryGuard) finishCompleteRestore() {
 	if g.store.header.isRestoring() && !g.store.header.Settings.AreCredentialsSuspended &&
-		g.countMissingRecordNodes() < placement.CopyCount {
+		!cluster.GetRedundancy().CanLoseVideo(g.countMissingRecordNodes()) {
 		g.finishRestore()
 	}
 }

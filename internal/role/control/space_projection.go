@@ -72,7 +72,7 @@ func (p *spaceProjection) computePeakBytes(demand placement.Demand) float64 {
 	if p.remainingBytes == nil {
 		return 0
 	}
-	return p.computePeakBytesAtRates(demand.GetStoredRates(p.segmentDuration), placement.CopyCount)
+	return p.computePeakBytesAtRates(demand.GetStoredRates(p.segmentDuration), cluster.GetRedundancy().GetSpaceFactor())
 }
 
 // computePeakBytesAtRates adds the peaks of the retentions, which is an upper bound if they come at different times.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 const (
@@ -35,7 +34,7 @@ func (p *nodesetPolicy) hasStalledDomain() bool {
 	nodesByDomain := map[string][]cluster.Node{}
 	for _, node := range p.store.getLayout().ListWritableNodes() {
 		domain := node.GetFailureDomain()
-		if nodesByDomain[domain] = append(nodesByDomain[domain], node); len(nodesByDomain) > placement.CopyCount {
+		if nodesByDomain[domain] = append(nodesByDomain[domain], node); len(nodesByDomain) > cluster.WriteCopyCount {
 			return false
 		}
 	}
@@ -50,7 +49,7 @@ func (p *nodesetPolicy) hasStalledDomain() bool {
 			shortest, longest, machines[node.Machine] = min(shortest, report.SyncLatency), max(longest, report.SyncLatency), true
 		}
 		isStalled = isStalled || shortest >= stalledCommitTime
-		hasHealthyQuorum = hasHealthyQuorum || longest < healthyCommitTime && len(machines) >= placement.CopyCount
+		hasHealthyQuorum = hasHealthyQuorum || longest < healthyCommitTime && len(machines) >= cluster.WriteCopyCount
 	}
 	return isStalled && hasHealthyQuorum
 }

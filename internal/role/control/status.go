@@ -185,7 +185,7 @@ func (r *statusReporter) addRedundancyWarnings(status *statusBuilder) {
 				"admitted without slack for a failure: add a %s machine", role, count, role)
 		}
 	}
-	if countMachines(cluster.RoleRecord) == placement.CopyCount {
+	if countMachines(cluster.RoleRecord) == placement.GetMinMachineCount(cluster.RoleRecord) {
 		status.addWarning("no_disk_isolation", "",
 			"with two record machines one slow disk delays every camera: add a record machine")
 	}

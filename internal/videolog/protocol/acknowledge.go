@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -38,7 +39,7 @@ func (w *Writer) acknowledgeEntries() {
 	w.commitEntries()
 	for w.hasCommittedEntry() {
 		oldest := w.window[0].commit
-		if !w.options.Import && w.countInformedDomains(oldest.header.Sequence) < CopyCount {
+		if !w.options.Import && w.countInformedDomains(oldest.header.Sequence) < cluster.WriteCopyCount {
 			w.publishWatermark(oldest)
 			return
 		}

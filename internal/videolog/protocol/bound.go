@@ -62,7 +62,7 @@ func (q *BoundQuery) AddTail(node string, response Response) {
 // isQuorum reports whether a reader may show a watermark that members know. One member suffices in a
 // nodeset of two, whose members both hold every committed segment.
 func (q *BoundQuery) isQuorum(members []string) bool {
-	return q.epoch.HasWriteQuorum(members) || len(q.epoch.Nodeset) <= CopyCount && len(members) > 0
+	return q.epoch.HasWriteQuorum(members) || len(q.epoch.Nodeset) <= cluster.WriteCopyCount && len(members) > 0
 }
 
 // excludesNextSegment reports whether the tails prove that the segment after committed was neither

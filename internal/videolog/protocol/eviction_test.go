@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/protocol"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -79,7 +79,7 @@ func TestFullMembersEvictTheOldestVideoFirst(t *testing.T) {
 		for _, record := range s.records {
 			assert.NotZero(t, record.space.evictionCount, "seed %d, %s", seed, record.name)
 			// A segment needs two nodes, so the one with the second oldest video evicts too.
-			assert.Less(t, record.space.maxOlderNodeCount, protocol.CopyCount, "seed %d, %s", seed, record.name)
+			assert.Less(t, record.space.maxOlderNodeCount, cluster.WriteCopyCount, "seed %d, %s", seed, record.name)
 		}
 		assert.Less(t, s.maxLag, 3*evictionDelay, "seed %d", seed)
 	}

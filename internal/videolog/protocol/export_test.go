@@ -1,6 +1,6 @@
 package protocol
 
-// SetCopyCount overrides CopyCount, for the test that removes the second copy.
+// SetCopyCount overrides WriteCopyCount, for the test that removes the second copy.
 func (s *Sender) SetCopyCount(count int) { s.copyCount = count }
 
 // StartForwarding makes the sender forward second copies for saturationLifetime, whatever has failed before.

@@ -70,7 +70,7 @@ func (q *SuccessorQuery) AddResponse(node string, response Response) Verdict {
 	machines := map[string]bool{}
 	for _, machine := range q.unknownMachines {
 		machines[machine] = true
-		if len(machines) >= CopyCount {
+		if len(machines) >= cluster.WriteCopyCount {
 			return Undecided
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
@@ -66,7 +67,7 @@ func TestSimulationWithForwardingDetectsRemovedMechanism(t *testing.T) {
 func startLimitedUplink(share float64) *simulation {
 	const cameraCount = 40
 	s := startRecording(4, cameraCount)
-	s.captures[0].sendDuration = time.Duration(float64(segmentDuration) / share / (protocol.CopyCount * cameraCount))
+	s.captures[0].sendDuration = time.Duration(float64(segmentDuration) / share / (cluster.WriteCopyCount * cameraCount))
 	return s
 }
 

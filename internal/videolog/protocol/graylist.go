@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/graylist"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // writeLimits bound the age of the oldest unanswered write above which a connection is graylisted. A graylisted
@@ -31,7 +32,7 @@ func (s *Sender) detectSaturation() {
 			blockedCount++
 		}
 	}
-	if blockedCount >= max(CopyCount, len(s.connections)/2) {
+	if blockedCount >= max(cluster.WriteCopyCount, len(s.connections)/2) {
 		s.saturatedUntil = now + saturationLifetime
 		// The connections may be congested separately, so hedges continue without a burst.
 		s.hedgeTokens = min(s.hedgeTokens, 1)

@@ -90,7 +90,7 @@ func (l *Listing) addHeaders(node string, headers []segment.Header) {
 		if found {
 			l.segments[index].Nodes = append(l.segments[index].Nodes, node)
 		} else if header.Sequence <= l.bound.Sequence {
-			l.segments = append(l.segments, SegmentInfo{Header: header, Nodes: append(make([]string, 0, CopyCount), node)})
+			l.segments = append(l.segments, SegmentInfo{Header: header, Nodes: append(make([]string, 0, cluster.WriteCopyCount), node)})
 		}
 	}
 	slices.SortFunc(l.segments, func(a, b SegmentInfo) int { return cmp.Compare(a.Sequence, b.Sequence) })
@@ -118,7 +118,7 @@ func (l *Listing) GetProgress() Progress {
 	switch {
 	case l.pendingCount == 0:
 		return Complete
-	case len(missing) > 0 && l.pendingCount >= CopyCount,
+	case len(missing) > 0 && cluster.GetRedundancy().CanLoseVideo(l.pendingCount),
 		slices.ContainsFunc(missing, func(r MissingRange) bool { return r.Cause == cluster.CauseUnavailable }):
 		return MissingSegments
 	case slices.ContainsFunc(l.segments, func(info SegmentInfo) bool { return !l.epoch.HasWriteQuorum(info.Nodes) }):

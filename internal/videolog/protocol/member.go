@@ -50,10 +50,10 @@ type member struct {
 func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	w.state, w.epoch, w.watermark, w.acknowledged = stateActive, epoch, Watermark{}, Watermark{}
 	names := slices.Clone(epoch.Nodeset)
-	if len(names) > CopyCount {
+	if len(names) > cluster.WriteCopyCount {
 		// The first two are the steady pair. Rotating the others by camera spreads the load that
 		// leaves a slow node.
-		spares := names[CopyCount:]
+		spares := names[cluster.WriteCopyCount:]
 		offset := int(segment.ComputeChecksum([]byte(w.camera))>>8) % len(spares)
 		copy(spares, slices.Concat(spares[offset:], spares[:offset]))
 	}
@@ -62,7 +62,7 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	for index, name := range names {
 		m := &member{writer: w, connection: w.sender.getConnection(name), machine: GetMachine(w.sender.runtime, name)}
 		m.domainBit, m.backoffPolicy = 1<<epoch.GetDomainIndex(name), failureBackoff
-		if index < CopyCount && !w.options.Import {
+		if index < cluster.WriteCopyCount && !w.options.Import {
 			m.declaredBytesPerSecond = int64(camera.Spec.BitrateMbps * 1e6 / 8)
 		}
 		m.connection.declaredBytesPerSecond += m.declaredBytesPerSecond
@@ -158,7 +158,7 @@ func (m *member) proveUnfenced() {
 	}
 	generation, pendingCount := m.connection.generation, 0
 	var acceptingDomains domainSet
-	requiredCount := min(CopyCount, len(m.writer.members)-1)
+	requiredCount := min(cluster.WriteCopyCount, len(m.writer.members)-1)
 	for _, other := range m.writer.members {
 		if other == m || !other.connection.isReachable() {
 			continue

@@ -13,9 +13,6 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// CopyCount is the number of machines that hold an acknowledged segment.
-const CopyCount = 2
-
 // Kind selects the operation of a Request. The values are part of the wire format.
 type Kind uint8
 

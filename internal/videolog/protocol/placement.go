@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/graylist"
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 const (
@@ -85,7 +86,7 @@ func (w *write) isTimely() bool {
 }
 
 func (e *entry) listMachines() []string {
-	machines := make([]string, 0, CopyCount)
+	machines := make([]string, 0, cluster.WriteCopyCount)
 	for _, w := range e.writes {
 		if w.isDurable {
 			machines = append(machines, w.member.machine)

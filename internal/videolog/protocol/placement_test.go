@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/graylist"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
@@ -120,7 +121,7 @@ func TestSilentMajorityOfLinksIsAvoided(t *testing.T) {
 		s.markOutdated(id)
 	}
 	s.runFor(3 * time.Second)
-	for _, record := range s.records[protocol.CopyCount:] {
+	for _, record := range s.records[cluster.WriteCopyCount:] {
 		s.blockPath(s.captures[0].name, record.name, forever)
 	}
 	s.runFor(5 * time.Second)

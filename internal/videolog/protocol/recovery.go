@@ -101,11 +101,11 @@ func (r *recovery) hasQuorum(nodes []string) bool {
 	switch {
 	case r.epoch.HasWriteQuorum(missing):
 		return false
-	case len(missing) == 0 || len(nodes) >= CopyCount:
+	case len(missing) == 0 || len(nodes) >= cluster.WriteCopyCount:
 		return true
 	}
-	// In a nodeset of CopyCount, proveUnfenced takes one member's answer as proof, so both must be fenced.
-	if len(r.epoch.Nodeset) == CopyCount {
+	// In a nodeset of WriteCopyCount, proveUnfenced takes one member's answer as proof, so both must be fenced.
+	if len(r.epoch.Nodeset) == cluster.WriteCopyCount {
 		return false
 	}
 	// A single member cannot give the tail two copies. It suffices only if just one other member is not
@@ -162,7 +162,7 @@ func getReplicationLevel(epoch cluster.Epoch, members []string) replicationLevel
 	switch {
 	case epoch.HasWriteQuorum(members):
 		return levelWriteQuorum
-	case len(members) >= CopyCount:
+	case len(members) >= cluster.WriteCopyCount:
 		return levelOneDomain
 	}
 	return levelOneMachine

@@ -18,7 +18,7 @@ type Retention struct {
 // getCommittedDeletion stands in for the deletion of a silent member whose partners got only held video from repair, and
 // so have deleted nothing.
 func (r Retention) getCommittedDeletion(silentCount int) LastDeletion {
-	if silentCount == 0 || silentCount >= CopyCount || r.Camera == nil {
+	if silentCount == 0 || cluster.GetRedundancy().CanLoseVideo(silentCount) || r.Camera == nil {
 		return LastDeletion{}
 	}
 	return LastDeletion{Run: segment.Run{End: r.Settings.ExpiryTime}, Cause: cluster.CauseExpired}
@@ -34,7 +34,7 @@ func (r Retention) ListRetained(silentCount int, deletion LastDeletion) []clock.
 	if deletion.Cause == cluster.CauseExpired && deletion.Run.End > r.Settings.GetLatestExpiryTime() {
 		unexpired.Start = deletion.Run.End // The member's view is newer.
 	}
-	if silentCount >= CopyCount {
+	if cluster.GetRedundancy().CanLoseVideo(silentCount) {
 		return clock.MergeIntervals(append(r.Camera.ListHeldIntervals(cluster.MaxKeyframeDistance), unexpired))
 	}
 	// A member that has answered has a copy of each held segment, including the keyframe, unless that copy was lost. That

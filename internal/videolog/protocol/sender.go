@@ -73,7 +73,7 @@ type ConnectionStatus struct {
 type Sender struct {
 	config    SenderConfig
 	runtime   Runtime
-	copyCount int // CopyCount, except in the test that shows the second copy to be necessary
+	copyCount int // cluster.WriteCopyCount, except in the test that shows the second copy to be necessary
 	counters  Counters
 	peers     *graylist.Group
 
@@ -95,7 +95,7 @@ type Sender struct {
 // NewSender returns a sender without writers.
 func NewSender(config SenderConfig, runtime Runtime) *Sender {
 	return &Sender{
-		config: config, runtime: runtime, copyCount: CopyCount, peers: graylist.NewGroup(writeLimits, runtime.GetUptime),
+		config: config, runtime: runtime, copyCount: cluster.WriteCopyCount, peers: graylist.NewGroup(writeLimits, runtime.GetUptime),
 		writersByCamera: map[string]*Writer{}, hedgeTokens: minHedgeBurst,
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -60,7 +59,7 @@ func (s *simulation) checkSealedDomains(camera string, epoch cluster.Epoch, seal
 			domains[epoch.GetDomainIndex(record.name)] = true
 		}
 	}
-	if len(domains)-s.maxFailedDomainCount < protocol.CopyCount {
+	if len(domains)-s.maxFailedDomainCount < cluster.WriteCopyCount {
 		return
 	}
 	for sequence := uint64(1); sequence <= seal.LastSequence; sequence++ {

@@ -257,7 +257,7 @@ func (s *simulation) checkLog(camera cluster.Camera, visible map[segment.Header]
 			id := segmentID{camera.ID, epoch.Number, sequence}
 			header := s.written[id]
 			s.requireTrue(s.isReadable(header), "lost: no node holds %v", id)
-			s.requireTrue(len(s.holders[id]) >= protocol.CopyCount || s.allowsSingleCopy, "%v never had two copies", id)
+			s.requireTrue(len(s.holders[id]) >= cluster.WriteCopyCount || s.allowsSingleCopy, "%v never had two copies", id)
 			s.requireTrue(header.Start >= previousEnd, "%v overlaps the previous segment", id)
 			s.requireTrue(sequence < bound.Sequence || header.End == bound.End, "the bound of %v ends at %s", id, bound.End)
 			visible[header], previousEnd = true, header.End

@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/stretchr/testify/require"
-
-	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
 // startSlowUplink returns a recording whose owner has been able to send a quarter of its writes for 2 s.
@@ -14,7 +13,7 @@ func startSlowUplink(t *testing.T) *simulation {
 	const cameraCount = 40
 	s := startRecording(4, cameraCount)
 	require.False(t, s.captures[0].sender.IsSaturated())
-	s.captures[0].sendDuration = 4 * segmentDuration / (protocol.CopyCount * cameraCount)
+	s.captures[0].sendDuration = 4 * segmentDuration / (cluster.WriteCopyCount * cameraCount)
 	s.runFor(2 * time.Second)
 	return s
 }

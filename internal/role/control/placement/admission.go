@@ -42,7 +42,7 @@ type storageSettings struct{ retention, segmentDuration time.Duration }
 func getNetworkSupply(c cluster.Capacity) float64 { return c.NetworkBytesPerSecond }
 
 func getReplicatedRate(d Demand, _ storageSettings) float64 {
-	return CopyCount * float64(d.MainBytesPerSecond)
+	return cluster.WriteCopyCount * float64(d.MainBytesPerSecond)
 }
 
 var resources = []resource{
@@ -75,7 +75,7 @@ var resources = []resource{
 		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
 		func(d Demand, s storageSettings) float64 {
-			return CopyCount * d.computeStoredBytes(s)
+			return cluster.GetRedundancy().GetSpaceFactor() * d.computeStoredBytes(s)
 		},
 	},
 	{
@@ -119,7 +119,7 @@ func (l Limits) FindExhausted(current, proposed Demand) (Limit, bool) {
 // GetMinMachineCount returns the number of machines without which a data role cannot work.
 func GetMinMachineCount(role cluster.Role) int {
 	if role == cluster.RoleRecord {
-		return CopyCount
+		return cluster.GetRedundancy().GetMinMachineCount()
 	}
 	return 1
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // SpreadDomainCount is the number of failure domains with which a nodeset keeps a write quorum after one fails.
-const SpreadDomainCount = CopyCount + 1
+const SpreadDomainCount = cluster.WriteCopyCount + 1
 
 // CountDomains returns the number of failure domains of nodes.
 func CountDomains(nodes []cluster.Node) int {
@@ -34,7 +34,7 @@ func (t *Topology) NumberDomains(nodeset []string) []byte {
 			available = append(available, node)
 		}
 	}
-	if len(names) == len(nodeset) || CountDomains(available) < CopyCount {
+	if len(names) == len(nodeset) || CountDomains(available) < cluster.WriteCopyCount {
 		return nil
 	}
 	return indexes

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// CopyCount is the number of copies of each segment.
-	CopyCount = 2
 	// A substream is assumed to have a quarter of the main stream's bitrate, up to 1 Mbit/s.
 	substreamDivisor           = 4
 	maxSubstreamBytesPerSecond = 125_000
@@ -97,10 +95,10 @@ type Load struct {
 	cameraCounts       counter[string]
 	epochCounts        counter[string]
 	ownRetentionCounts counter[time.Duration]
-	recordBytes        counter[string]            // per second, as one of the first CopyCount members of a nodeset
-	pairBytes          counter[ownerKey]          // the same by writer
-	spareBytes         counter[ownerKey]          // as a later member
-	partnerBytes       counter[[CopyCount]string] // by the first two members, in both orders
+	recordBytes        counter[string]                         // per second, as one of the first cluster.WriteCopyCount members of a nodeset
+	pairBytes          counter[ownerKey]                       // the same by writer
+	spareBytes         counter[ownerKey]                       // as a later member
+	partnerBytes       counter[[cluster.WriteCopyCount]string] // by the first two members, in both orders
 }
 
 // NewLoad returns the load of no cameras.
@@ -108,7 +106,7 @@ func NewLoad() *Load {
 	return &Load{
 		owned: map[string]Demand{}, ownRetentionCounts: counter[time.Duration]{},
 		cameraCounts: counter[string]{}, epochCounts: counter[string]{}, recordBytes: counter[string]{},
-		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{}, partnerBytes: counter[[CopyCount]string]{},
+		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{}, partnerBytes: counter[[cluster.WriteCopyCount]string]{},
 	}
 }
 
@@ -174,9 +172,9 @@ func (l *Load) addRecordLoad(camera *cluster.Camera, sign int64) {
 	}
 	bytes := sign * GetDemand(&camera.Spec).MainBytesPerSecond
 	for index, member := range epoch.Nodeset {
-		if index < CopyCount {
-			if len(epoch.Nodeset) >= CopyCount {
-				l.partnerBytes.add([CopyCount]string{member, epoch.Nodeset[1-index]}, bytes)
+		if index < cluster.WriteCopyCount {
+			if len(epoch.Nodeset) >= cluster.WriteCopyCount {
+				l.partnerBytes.add([cluster.WriteCopyCount]string{member, epoch.Nodeset[1-index]}, bytes)
 			}
 			l.recordBytes.add(member, bytes)
 			l.pairBytes.add(ownerKey{epoch.Owner, member}, bytes)

@@ -62,6 +62,6 @@ func TestSmallLocalDiskGetsOnlyItsShare(t *testing.T) {
 	small.Capacity.DiskBytes /= 10
 	nodes[small.Name] = small
 	load, _ := placeCameras(NewTopology(nodes), 800)
-	share := float64(load.recordBytes[small.Name]) / float64(CopyCount*load.Total.MainBytesPerSecond)
+	share := float64(load.recordBytes[small.Name]) / float64(cluster.WriteCopyCount*load.Total.MainBytesPerSecond)
 	assert.LessOrEqual(t, share, 1.2*0.1/7.1)
 }

@@ -20,7 +20,7 @@ const partnerWeight = 8
 // ChooseNodeset returns up to size members of writer's record subset, on distinct machines, for a new
 // epoch of camera. The first is on writer's machine if that has the capacity, since its copy then needs no network.
 // Each next member is in a failure domain with the fewest members so far. The first
-// CopyCount are far below their share of writer's traffic, and share little video with each other. If they are full,
+// WriteCopyCount are far below their share of writer's traffic, and share little video with each other. If they are full,
 // the others complete a write quorum that has space.
 func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Member, size int) []string {
 	l.addRecordLoad(camera, -1) // The new epoch replaces the current one.
@@ -42,7 +42,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 				domainMemberCount: next.domainMemberCount, lastAlive: cmp.Or(next.Node.DownSince, clock.MaxTime),
 				load: l.computeMemberLoad(nodeset, next, halfDemand), hash: next.hash,
 			}
-			if len(nodeset) >= CopyCount && len(domainsWithSpace) < CopyCount &&
+			if len(nodeset) >= cluster.WriteCopyCount && len(domainsWithSpace) < cluster.WriteCopyCount &&
 				(next.Node.Capacity.IsFull || slices.Contains(domainsWithSpace, next.domain)) {
 				rank.spacePenalty = 1
 			}
@@ -60,7 +60,7 @@ func (l *Load) ChooseNodeset(camera *cluster.Camera, writer string, subset []Mem
 		}
 		remaining = slices.DeleteFunc(remaining, func(other candidate) bool { return other.Node.Machine == best.Node.Machine })
 		// Two members that are down could be a write quorum, which would block the seal.
-		if best.Node.DownSince == 0 || !hasDownMember || len(nodeset) < CopyCount {
+		if best.Node.DownSince == 0 || !hasDownMember || len(nodeset) < cluster.WriteCopyCount {
 			nodeset, isFirstLocal = append(nodeset, best.Node.Name), isFirstLocal || best.isPreferredLocal
 			for index := range remaining {
 				if remaining[index].domain == best.domain {
@@ -82,7 +82,7 @@ type candidate struct {
 	domain            string
 	domainMemberCount int // in the nodeset so far
 	hash              uint64
-	// pairLoad is its load relative to its share as one of the first CopyCount members, and spareLoad as a later one.
+	// pairLoad is its load relative to its share as one of the first WriteCopyCount members, and spareLoad as a later one.
 	// Both are +Inf for an unavailable member.
 	pairLoad, spareLoad float64
 	totalLoad           float64 // from all writers, relative to its weight
@@ -106,7 +106,7 @@ func (l *Load) newCandidate(cameraID, writer string, member Member, addedBytes f
 func (l *Load) hasLocalCapacity(writer string, member Member) bool {
 	const maxLocalShare = 0.75
 	return member.LocalCapacityShare > 0 && !member.Node.Capacity.IsFull && float64(l.owned[writer].MainBytesPerSecond) <=
-		maxLocalShare*member.LocalCapacityShare*CopyCount*float64(l.Total.MainBytesPerSecond)
+		maxLocalShare*member.LocalCapacityShare*cluster.WriteCopyCount*float64(l.Total.MainBytesPerSecond)
 }
 
 // memberRank orders the candidates for the next member of a nodeset. The lowest is chosen.
@@ -126,12 +126,12 @@ func (r memberRank) compare(other memberRank) int {
 
 // computeMemberLoad returns the load of next if it follows nodeset.
 func (l *Load) computeMemberLoad(nodeset []string, next *candidate, addedBytes float64) float64 {
-	if len(nodeset) >= CopyCount {
+	if len(nodeset) >= cluster.WriteCopyCount {
 		return next.spareLoad
 	} else if len(nodeset) == 0 {
 		return next.pairLoad
 	}
-	partnerBytes := l.partnerBytes[[CopyCount]string{nodeset[0], next.Node.Name}]
+	partnerBytes := l.partnerBytes[[cluster.WriteCopyCount]string{nodeset[0], next.Node.Name}]
 	return next.pairLoad * (1 + partnerWeight*float64(partnerBytes)/(float64(l.recordBytes[nodeset[0]])+addedBytes))
 }
 
@@ -161,12 +161,12 @@ func (l *Load) GetRecordImbalance(topology *Topology) RecordImbalance {
 // ApplyIfReduced reports whether moving a camera from the current to the proposed nodeset reduces the
 // imbalance, and if so records the move.
 func (r RecordImbalance) ApplyIfReduced(spec *cluster.CameraSpec, current, proposed []string) bool {
-	if len(current) < CopyCount || len(proposed) < CopyCount {
+	if len(current) < cluster.WriteCopyCount || len(proposed) < cluster.WriteCopyCount {
 		return false
 	}
 	bytes := float64(GetDemand(spec).MainBytesPerSecond)
 	changes := map[string]float64{}
-	for index := range CopyCount {
+	for index := range cluster.WriteCopyCount {
 		changes[current[index]] -= bytes
 		changes[proposed[index]] += bytes
 	}

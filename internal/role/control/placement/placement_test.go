@@ -106,7 +106,7 @@ func TestLoadFollowsCapacity(t *testing.T) {
 	}
 	for _, target := range topology.rings[cluster.RoleRecord] {
 		ratios["record"] = append(ratios["record"],
-			float64(load.recordBytes[target.node.Name])/(CopyCount*total*target.length))
+			float64(load.recordBytes[target.node.Name])/(cluster.WriteCopyCount*total*target.length))
 	}
 	for name, limit := range map[string]float64{"capture": 1.05, "record": 1.1} {
 		t.Logf("%s load relative to its share: %.3f to %.3f", name, slices.Min(ratios[name]), slices.Max(ratios[name]))
@@ -171,7 +171,7 @@ func TestNodesetProperties(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, len(nodeset), min(size, len(availableMachines)))
 		require.LessOrEqual(t, len(nodeset), size)
-		require.True(t, downCount <= 1 || len(nodeset) == CopyCount, "a seal needs all but one member")
+		require.True(t, downCount <= 1 || len(nodeset) == cluster.WriteCopyCount, "a seal needs all but one member")
 	})
 }
 

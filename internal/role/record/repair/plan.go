@@ -7,7 +7,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -239,9 +238,9 @@ func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange,
 		}
 	}
 	switch {
-	case len(current.holders) < protocol.CopyCount:
+	case len(current.holders) < cluster.WriteCopyCount:
 		current.urgency = SingleCopy
-	case len(current.staying) < protocol.CopyCount:
+	case len(current.staying) < cluster.WriteCopyCount:
 		current.urgency = Evacuating
 	default:
 		isInOtherDomain := func(node cluster.Node) bool {

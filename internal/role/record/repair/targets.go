@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 )
 
 const (
@@ -96,7 +95,7 @@ func (t *Targets) newSelector(inventory *EpochInventory, missing *underReplicate
 		member := inventory.findMember(target.Name)
 		next := candidate{RepairTarget: target, isMember: member != nil, isInOtherDomain: !missing.hasCopyIn(target.Domain)}
 		switch {
-		case missing.hasCopyOn(target.Machine), !next.isInOtherDomain && len(missing.staying) >= protocol.CopyCount:
+		case missing.hasCopyOn(target.Machine), !next.isInOtherDomain && len(missing.staying) >= cluster.WriteCopyCount:
 		case member == nil && (!t.isComplete || !inventory.Epoch.IsFinal()): // Fencing needs a fixed nodeset.
 		case member != nil && (member.Presence != Answered || member.Node.State != cluster.NodeActive ||
 			!member.Inventory.IsWritable || member.lists(missing.First)):
