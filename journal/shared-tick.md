@@ -55,4 +55,4 @@ Afterwards half of the remaining context switches were the monitor thread, which
 | 4 ms | 2,852, 2,786 | 10 |
 
 The monitor also takes the processor back from a blocking disk call, so on one thread a commit stalls the process for up to twice the slack. Hence 2 ms, and only for
-the roles that work in ticks. A slack for that one thread would be better, but setting another thread's needs `CAP_SYS_NICE`.
+capture and detect processes: by arithmetic, it would limit a dedicated record node with four cores to about 1,300 blocking reads a second. A slack for that one thread would be better, but setting another thread's needs `CAP_SYS_NICE`.

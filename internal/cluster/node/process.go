@@ -30,17 +30,13 @@ const InterruptHostSignal = syscall.SIGUSR1
 var HostedRoles = []cluster.Role{cluster.RoleRecord, cluster.RoleDetect}
 
 // GetTimerSlack returns the timer slack with which a role's process is started. The Go runtime's monitor thread wakes
-// once per slack while any goroutine runs. The roles that work in ticks need no finer timers (journal/shared-tick.md).
+// once per slack while any goroutine runs. It also takes processors back from blocking disk calls, which a dedicated record
+// node with many disks needs sooner (journal/shared-tick.md).
 func GetTimerSlack(role cluster.Role) time.Duration {
-	if worksInTicks(role) {
+	if role == cluster.RoleCapture || role == cluster.RoleDetect {
 		return 2 * time.Millisecond
 	}
 	return 500 * time.Microsecond
-}
-
-// worksInTicks excludes control nodes and gateways, whose clients send bursts of requests at any time.
-func worksInTicks(role cluster.Role) bool {
-	return role != cluster.RoleControl && role != cluster.RoleGateway
 }
 
 // Spec is one node of a process.
@@ -79,7 +75,8 @@ func Run(ctx context.Context, host Spec, hosted ...Spec) error {
 	processContext, stopProcessTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopProcessTasks()
 	go manageMemory(processContext)
-	if worksInTicks(host.Config.Role) {
+	// The clients of control nodes and gateways send bursts of requests, which must not start on one thread.
+	if role := host.Config.Role; role != cluster.RoleControl && role != cluster.RoleGateway {
 		go shared.governor.Run(processContext)
 	}
 	if len(hosted) == 0 {

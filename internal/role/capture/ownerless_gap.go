@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -30,7 +30,7 @@ func openRunTimeFile(fileSystem vfs.FS, path string) runTimeFile {
 
 // saveRunTime updates the runTimeFile until ctx ends.
 func (s *services) saveRunTime(ctx context.Context) {
-	for concurrency.Sleep(ctx, runTimeSaveInterval) {
+	for tick.Sleep(ctx, runTimeSaveInterval) {
 		if s.env.Clock.IsSynchronized() {
 			text := strconv.AppendInt(nil, int64(s.env.Clock.Now()), 10)
 			_ = vfs.ReplaceFile(s.runTime.fileSystem, s.runTime.path, text) // The next interval repeats it.

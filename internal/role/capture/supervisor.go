@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
@@ -89,7 +90,7 @@ func (s *supervisor) finishImports() {
 }
 
 func (s *supervisor) superviseWhile(changes *controlclient.Subscription, condition func() bool) {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTimer(tick.GetDelay(tickInterval))
 	defer ticker.Stop()
 	defer s.gate.open()
 	for condition() {
@@ -102,6 +103,7 @@ func (s *supervisor) superviseWhile(changes *controlclient.Subscription, conditi
 			s.removePipeline(finished)
 			s.reconcileCamera(finished.id)
 		case <-ticker.C:
+			ticker.Reset(tick.GetDelay(tickInterval))
 			s.handleTick()
 		}
 	}
