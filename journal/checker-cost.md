@@ -25,6 +25,10 @@ The newest segment of each audit is still read by its ID, and an acknowledgement
 a segment is listed and readable at once, but for one segment in each period and no longer for all. If a range fails, its
 segments are read by ID. If it succeeds without an unexpired segment, that is `segment_lost`.
 
+An independent review seeded a segment that is absent for 300 ms after its acknowledgement. The old checker caught it, and the new one did not, unless it was an audit's newest.
+Runs of up to 200 cameras therefore read every segment by ID at once again. Larger ones do so for the first segment of an epoch, for one on another machine than the last, and for the one that starts an audit,
+beside the listing and not after it. A range that is answered with 404 or 410 is `segment_lost` too. The measurements below are from before that.
+
 ## Measurements
 
 Cores of the checker and three gateways together, with 640 cameras of 0.05 Mbit/s on 16 machines and no fault. Idle gateways take 0.09. The first three changes were measured only together.

@@ -11,7 +11,8 @@ At 6,000 cameras every client used its first URL. One gateway sent 1.3 to 2.3 Gb
 | A random gateway for each command | Rejected on paper: a script's next command could reach a gateway whose view lacks its last change. |
 | Order the URLs by a hash of each with a key | Chosen, with the host name as the CLI's key. The clients of a failed gateway spread too, which a rotated list does not give. |
 
-The benchmark's steady playbacks now take the gateways in turn. The players of a timeline entry still share the first, as do those of a console machine under link faults, because overloading it is their purpose.
+With `readers.spread_playbacks`, the benchmark's steady playbacks take the gateways in turn. At first every scenario did so, which lightened the load of existing fault tests, so they are back
+on one gateway. The players of a timeline entry always share the first, because overloading it is their purpose.
 
 ## Alerts beside a saturated gateway
 

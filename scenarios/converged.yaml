@@ -12,6 +12,7 @@ cameras:
 readers:
   alert_consumers: 20
   playbacks: 25
+  spread_playbacks: true
 timeline:
   - {name: F1, at: 5s, duration: 12s, fault: vanish, cameras: {share: 0.4}, spread: 2s}
   - {name: F2, at: 28s, duration: 15s, fault: slow_disk, nodes: {select: busiest_disk}}

@@ -17,6 +17,7 @@ cameras:
 readers:
   alert_consumers: 6
   playbacks: 18
+  spread_playbacks: true
 timeline:
   - {name: cpus, at: 1s, fault: limit_cpu, cores: 1, exempts_no_camera: true,
      nodes: {role: capture, select: all, whole_machine: true}}

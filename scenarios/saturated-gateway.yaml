@@ -13,7 +13,7 @@ cameras:
   count: 60
   classes:
     - {name: platform, bitrate_mbps: 1, bitrate_variation: 0.3, sub_bitrate_mbps: 0.2, intrusion_interval: 10s}
-readers: {alert_consumers: 30, playbacks: 60, redundant_alerts: true}
+readers: {alert_consumers: 30, playbacks: 60, spread_playbacks: true, redundant_alerts: true}
 timeline:
   - {name: before, at: 1s, duration: 6s, fault: observe}
   - {name: exports, at: 13s, duration: 22s, fault: unpaced_exports, count: 100}

@@ -97,8 +97,7 @@ func (s *shard) buildClient(step scenario.Step, index int) func(context.Context)
 	}, waitBeforeRead: checker.SleepUntil}
 	switch step.Fault {
 	case "":
-		// The players of a timeline entry share one gateway, and a link fault aims at the one of a console machine.
-		if !slices.ContainsFunc(s.plan.Steps, func(step scenario.Step) bool { return step.Fault.IsLinkFault() }) {
+		if s.plan.Scenario.Readers.SpreadsPlaybacks {
 			p.gatewayIndex = index/len(s.consoles)/s.clients.count + s.clients.first
 		}
 		zipf := rand.NewZipf(random, s.plan.Scenario.Readers.ZipfExponent, 1, uint64(len(cameras)-1))

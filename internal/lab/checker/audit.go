@@ -21,6 +21,11 @@ const (
 	expiryTolerance = 2 * time.Second
 )
 
+// isSmallRun reports whether the run can afford a request for every segment and an audit every auditPeriod.
+func (o *Observer) isSmallRun() bool {
+	return o.config.RunCameraCount <= maxAuditsPerSecond*int(auditPeriod/time.Second)
+}
+
 // getAuditPeriod lengthens auditPeriod for a large run, as far as retention allows. Every segment is still listed
 // and read.
 func (o *Observer) getAuditPeriod() time.Duration {

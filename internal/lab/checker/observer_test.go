@@ -58,6 +58,8 @@ type mockSegment struct {
 	isAnnounced        bool
 	isListed           bool
 	isOmittedFromRange bool
+	// readableAt is the time before which a read by ID reports the segment absent.
+	readableAt time.Time
 }
 
 // mockGateway serves a 4 s run of one camera with one intrusion, through the public API.
@@ -72,8 +74,9 @@ type mockGateway struct {
 	imported   *mockSegment
 	isImported atomic.Bool
 	// breaksRanges closes the connection after the first segment of each range.
-	breaksRanges    bool
-	singleReadCount atomic.Int64
+	breaksRanges bool
+	// deniesRanges answers each range with 404.
+	deniesRanges bool
 }
 
 func newMockGateway() *mockGateway {
@@ -105,7 +108,7 @@ func (g *mockGateway) buildSegment(second int, editFrames func([]media.Frame) []
 	}
 	built := builder.Finish(testCamera, clock.Interval{})
 	return &mockSegment{body: built.Body.Bytes, isAnnounced: true, isListed: true, Segment: api.Segment{
-		ID: fmt.Sprint(second), Camera: testCamera, Start: start, End: start.Add(time.Second),
+		ID: fmt.Sprint("1-", second), Camera: testCamera, Start: start, End: start.Add(time.Second),
 		Size: int64(built.Size), CRC32C: built.CRC32C, Machines: []string{"first", "second"},
 	}}
 }
@@ -134,7 +137,6 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	case cameraPath + "/segments.tar":
 		g.writeArchive(writer, request)
 	default:
-		g.singleReadCount.Add(1)
 		body := g.getBody(slices.IndexFunc(g.segments, func(s *mockSegment) bool {
 			return request.URL.Path == cameraPath+"/segments/"+s.ID
 		}))
@@ -146,6 +148,9 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 }
 
 func (g *mockGateway) getBody(index int) []byte {
+	if time.Now().Before(g.segments[index].readableAt) {
+		return nil
+	}
 	if g.replacedBody != nil && time.Since(g.start) > 3*time.Second && index < 3 {
 		return g.replacedBody
 	}
@@ -155,6 +160,10 @@ func (g *mockGateway) getBody(index int) []byte {
 func (g *mockGateway) writeArchive(writer http.ResponseWriter, request *http.Request) {
 	start, _ := time.Parse(time.RFC3339, request.URL.Query().Get("start"))
 	end, _ := time.Parse(time.RFC3339, request.URL.Query().Get("end"))
+	if g.deniesRanges {
+		writer.WriteHeader(http.StatusNotFound)
+		return
+	}
 	archive := tar.NewWriter(writer)
 	for index, stored := range g.segments {
 		if body := g.getBody(index); body != nil && !stored.isOmittedFromRange && stored.End.After(start) &&
@@ -199,7 +208,7 @@ func (g *mockGateway) streamEvents(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
+func checkMockGateway(t *testing.T, g *mockGateway, runCameraCount int) (Result, error) {
 	listener, server := memorynet.Listen(), &http.Server{Handler: g}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
@@ -215,8 +224,8 @@ func checkMockGateway(t *testing.T, g *mockGateway) (Result, error) {
 	}}
 	observations, err := NewObserver(Config{
 		Gateways: gateways, Cameras: []Camera{{ID: testCamera, VerifyFrame: verifyFrame}}, Start: g.start,
-		ClusterStart: g.start,
-		Duration:     truth.Duration, Retention: time.Hour, ConsumerCount: 2, ListsAlerts: true,
+		ClusterStart: g.start, RunCameraCount: runCameraCount,
+		Duration: truth.Duration, Retention: time.Hour, ConsumerCount: 2, ListsAlerts: true,
 		RecheckTimes: []time.Duration{3500 * time.Millisecond}, Logger: slog.New(slog.DiscardHandler),
 	}).Run(t.Context())
 	if err != nil {
@@ -239,8 +248,13 @@ func TestCheckerDetectsDefects(t *testing.T) {
 			g.imported, g.segments[4].isAnnounced = g.segments[4], false
 		}, nil},
 		{"acknowledged segment is unreadable", func(g *mockGateway) { g.segments[2].body = nil }, []Kind{SegmentLost}},
-		{"range omits a segment", func(g *mockGateway) { g.segments[2].isOmittedFromRange = true }, []Kind{SegmentLost}},
 		{"every range breaks", func(g *mockGateway) { g.breaksRanges = true }, nil},
+		{"first segment of an epoch is readable late", func(g *mockGateway) {
+			g.segments[2].ID, g.segments[2].readableAt = "7-0", g.segments[2].End.Add(300*time.Millisecond)
+		}, []Kind{SegmentLost}},
+		{"segment on another machine is readable late", func(g *mockGateway) {
+			g.segments[2].Machines[1], g.segments[2].readableAt = "third", g.segments[2].End.Add(300*time.Millisecond)
+		}, []Kind{SegmentLost}},
 		{"acknowledged segment is not listed", func(g *mockGateway) { g.segments[2].isListed = false }, []Kind{SegmentLost}},
 		{"byte changed on disk", func(g *mockGateway) {
 			g.segments[2].body[50] ^= 1
@@ -309,14 +323,35 @@ func TestCheckerDetectsDefects(t *testing.T) {
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			clocktest.Run(t, func(t *testing.T) {
-				g := newMockGateway()
-				test.addDefect(g)
-				result, err := checkMockGateway(t, g)
-				assert.NoError(t, err)
-				assert.ElementsMatch(t, test.expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%+v", result.Violations)
-				assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS))
-			})
+			assertViolations(t, smallRunCameraCount, test.addDefect, test.expected...)
+			assertViolations(t, largeRunCameraCount, test.addDefect, test.expected...)
 		})
 	}
+}
+
+const smallRunCameraCount, largeRunCameraCount = 200, 6000
+
+func assertViolations(t *testing.T, runCameraCount int, addDefect func(*mockGateway), expected ...Kind) {
+	clocktest.Run(t, func(t *testing.T) {
+		g := newMockGateway()
+		addDefect(g)
+		result, err := checkMockGateway(t, g, runCameraCount)
+		assert.NoError(t, err)
+		assert.ElementsMatch(t, expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%d cameras: %+v", runCameraCount,
+			result.Violations)
+		assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS))
+	})
+}
+
+func TestSmallRunReadsEverySegmentAtItsAcknowledgement(t *testing.T) {
+	for index := 1; index <= 4; index++ {
+		assertViolations(t, smallRunCameraCount, func(g *mockGateway) {
+			g.segments[index].readableAt = g.segments[index].End.Add(300 * time.Millisecond)
+		}, SegmentLost)
+	}
+}
+
+func TestRangeThatDeniesASegmentIsALoss(t *testing.T) {
+	assertViolations(t, largeRunCameraCount, func(g *mockGateway) { g.segments[2].isOmittedFromRange = true }, SegmentLost)
+	assertViolations(t, largeRunCameraCount, func(g *mockGateway) { g.deniesRanges = true }, SegmentLost)
 }

@@ -13,11 +13,14 @@ import (
 const maxRangeSize = 4 << 20
 
 // takeRange splits off the first segments of unread, which is in order, that one request can read. They are contiguous,
-// and all on their first read or all on a later one. The last of unread is read by its ID, which also tests that route.
+// and all on their first read or all on a later one. The last reread is by ID, which also tests that route.
 func takeRange(unread []*trackedSegment) (taken, rest []*trackedSegment) {
 	length, size := 1, unread[0].size
-	for ; length < len(unread)-1; length++ {
+	for ; length < len(unread); length++ {
 		previous, next := unread[length-1], unread[length]
+		if length == len(unread)-1 && next.isReread() {
+			break
+		}
 		if size += next.size; size > maxRangeSize || next.Start != previous.End || next.isReread() != previous.isReread() {
 			break
 		}
@@ -59,7 +62,7 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 		})
 	})
 	release(buffer)
-	if err != nil {
+	if err != nil && !isAbsence(err) {
 		o.countRetry("read a range of "+w.camera.ID, err)
 		return unread
 	}
@@ -110,18 +113,24 @@ func (w *cameraWatcher) acceptBody(tracked *trackedSegment, data []byte) {
 	}
 }
 
+// isAbsence reports whether err is the claim that the requested video does not exist.
+func isAbsence(err error) bool {
+	status := apiclient.GetStatusCode(err)
+	return status == http.StatusNotFound || status == http.StatusGone
+}
+
 // handleReadError retries every error except the claim that an unexpired segment does not exist,
 // which is a wrong answer.
 func (w *cameraWatcher) handleReadError(tracked *trackedSegment, err error) {
 	w.observer.countRetry("read segment "+tracked.ID+" of "+w.camera.ID, err)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	now, status := w.observer.getElapsed(), apiclient.GetStatusCode(err)
+	now := w.observer.getElapsed()
 	if now >= tracked.Start+w.observer.config.Retention-expiryTolerance {
 		return
 	}
 	tracked.readError = err
-	if status == http.StatusNotFound || status == http.StatusGone {
+	if isAbsence(err) {
 		tracked.needsRead = false
 		w.addViolation(SegmentLost, now, "segment %s, acknowledged at %.3f s, was reported absent: %v", tracked.ID,
 			tracked.AcknowledgedAt.Seconds(), err)

@@ -94,6 +94,8 @@ type Readers struct {
 	ZipfExponent   float64 `yaml:"zipf_exponent"`
 	// RedundantAlerts makes each alert consumer, except the roaming one, follow two gateways at once.
 	RedundantAlerts bool `yaml:"redundant_alerts"`
+	// SpreadsPlaybacks makes the Playbacks take the gateways in turn. Otherwise each uses its console's first one.
+	SpreadsPlaybacks bool `yaml:"spread_playbacks"`
 }
 
 // Chaos appends Count entries drawn from Faults to the timeline, one at a time from Start.
