@@ -62,3 +62,43 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 - Each event is written once for each hub gateway, and once more by the synchronizer.
 - Each cell has its own subscription for updates. After all gateways restart, each reads the hub's log from its checkpoint, four at a time.
 - The hub does not know a cell's revoked node certificates. A revoked gateway of the cell that can intercept the link would learn that cell's secret: create a new token after a theft.
+
+## Where the time goes
+
+`go run ./internal/lab/hubload`, on 8 CPUs that also run the emulated cells, over loopback and with the data in memory. The hub has three control nodes, three record nodes and
+two gateways. One cell is real, with 16 cameras. The others are emulated, have 80 cameras each, and raise 50 alerts a second together. One run each, with phases of 12 s.
+The limit is two hops on loopback and one write to two record nodes, about 0.5 ms. On real disks the write adds an fsync, up to the publisher's 30 ms.
+
+| | 300 cells | 1,250 cells |
+| --- | --- | --- |
+| The real cell's feed to the hub's: p50, p90, max | 0.8, 1.2, 1.9 ms | 1.0, 1.3, 1.6 ms |
+| Emulated cells to the hub's feed: p50, p99, max | 1.1, 3.0, 7.4 ms | 1.1, 2.5, 7.5 ms |
+| The same beside a backlog and 40 cut cells | 0.8, 1.9, 4.0 ms | 1.1, 2.8, 6.2 ms |
+| Slowest alert from the start of both gateways: feed, webhook | 0.41, 0.75 s | 1.01, 1.28 s |
+| The synchronizing gateway; the other | 0.35 cores, 166 MB; 0.24, 123 MB | 0.51 cores, 412 MB; 0.35, 292 MB |
+| All pages of `/cameras` | 24,016 in 0.53 s | 100,016 in 1.69 s |
+| Backlog, from the heal until every cell is connected | 8,000 in 57 s | 6,000 in 42 s |
+
+Gateways mostly wait; their CPU time follows the heartbeats. A backlog waits for `--cell-backlog-rate`, and the last 20 s or so are the phase in which the other 40 cells stay cut.
+The slowest alerts at a start wait for their link's handshake. No alert was missing at the feed or the webhook.
+
+**Replays of updates.** At first each cell's export replayed every event since its checkpoint. After a start at 300 cells, each record node used 0.25 cores for 12 s, for
+only 20 s of history, and a heal after three days would have decoded the whole metro's log for each cell. Stores now skip other events in the index, an hour at a time:
+0.07 cores at 1,250 cells. A separate stored outbox with a time as its checkpoint was rejected, because it misses an update that is stored late.
+
+## Video on a thin link
+
+A real cell and hub in one network namespace, with the cell's port limited by `htb` and a queue of 1,000 packets. Four exports and eight live viewers of two 4 Mbit/s cameras
+ran through the hub for 20 s. The figures are the hub's delay after the cell's, p50 and max of about 22 alerts, one run each on a busy host.
+
+| link | 64 KiB chunks | chunks scaled to the window |
+| --- | --- | --- |
+| 1 Mbit/s | not run | 59, 100 ms |
+| 2 Mbit/s | 1,651, 3,199 ms | 48, 69 ms |
+| 20 Mbit/s | 10, 45 ms | 13, 38 ms |
+| 500 Mbit/s | not run | 3, 6 ms, with 457 Mbit/s of exports |
+
+I had assumed that the send window would protect any link. But a full window grants one more chunk every 100 ms, so that dead clients stall nobody, which is a floor of
+5 Mbit/s. Forwarded replies now use chunks of half of what the destination has just delivered, down to four packets. On the simulated link with a round trip of 40 ms and 1 Mbit/s,
+the queue is still 211 ms, where I had expected under 150: the window's minimum is divided by the share of the bytes that are queued. Direct clients keep the large chunks,
+since their scenarios were tuned with them and were not run again.

@@ -81,8 +81,10 @@ type bulkWriter struct {
 
 // newBulkWriter returns a writer without a rate limit, which the caller closes.
 func (s *streamSender) newBulkWriter(call *request) *bulkWriter {
+	flow := s.openFlow(call)
+	flow.ScalesRequests = call.principal.IsForwarded()
 	return &bulkWriter{
-		authorizer: s.authorizer, call: call, flow: s.openFlow(call), bandwidth: rate.NewLimiter(rate.Inf, videoStreamBurst),
+		authorizer: s.authorizer, call: call, flow: flow, bandwidth: rate.NewLimiter(rate.Inf, videoStreamBurst),
 		refreshedAt: time.Now(), timeout: time.NewTimer(call.writer.writeTimeout),
 	}
 }

@@ -99,6 +99,9 @@ func (c *connection) updateRequests(now time.Time) {
 // enqueueIfReady lets r wait while the socket has a backlog, or while acknowledgements that are due will
 // make more room.
 func (c *connection) enqueueIfReady(r *Request, state SocketState) {
+	if r.flow.ScalesRequests { // A transfer within the delayed acknowledgement would measure nothing.
+		r.Size = min(r.Size, int(max(c.destination.getChunkLimit(), 2*state.getDelayedAckSize(), minWriteSize)))
+	}
 	size := int64(r.Size)
 	if c.knowsReceiveWindow {
 		room := state.ReceiveWindow - state.InFlightSize - state.UnsentSize - framingSize

@@ -65,6 +65,12 @@ func (d *destination) getQueuedShare() float64 {
 	return float64(linkSettings.targetDelay) / (float64(linkSettings.targetDelay) + float64(d.baseDelay))
 }
 
+// getChunkLimit returns the size with which the transfers that are always allowed fit in the window.
+func (d *destination) getChunkLimit() int64 {
+	limit := int64(float64(d.window.limit) / d.getQueuedShare())
+	return min(limit, int64(d.window.deliveredSize)) / minHeldCount
+}
+
 // NewSender returns a sender without flows.
 func NewSender() *Sender {
 	return &Sender{
@@ -75,6 +81,12 @@ func NewSender() *Sender {
 
 // Flow is the bulk data of one response. It has at most one unfinished Request.
 type Flow struct {
+	// ScalesRequests reduces each Request.Size to what the destination has just shown that it can take, which the caller
+	// must obey. Without it, a window cannot go below ChunkSize in each probeInterval, or 5 Mbit/s, and delays alerts by
+	// seconds on a thinner link. It is off by default because the capped-link scenarios were tuned without it. Turn it on
+	// for a station's link (journal/cells-and-hub.md). Set it before the first Request.
+	ScalesRequests bool
+
 	sender     *Sender
 	connection *connection
 	key        string

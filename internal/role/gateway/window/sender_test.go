@@ -41,29 +41,34 @@ type fakeClient struct {
 type fakeSocket struct {
 	client           *fakeClient
 	acknowledgedSize int64
-	// ackTimes has one entry for each chunk in flight.
-	ackTimes []time.Time
+	writtenSize      int64
+	inFlight         []fakeChunk
+}
+
+type fakeChunk struct {
+	size    int64
+	ackTime time.Time
 }
 
 func (s *fakeSocket) GetState() SocketState {
 	s.client.network.mutex.Lock()
 	defer s.client.network.mutex.Unlock()
-	for len(s.ackTimes) > 0 && !s.ackTimes[0].After(time.Now()) && (!s.client.isDead || s.client.network.isClosed) {
-		s.ackTimes, s.acknowledgedSize = s.ackTimes[1:], s.acknowledgedSize+ChunkSize
-		s.client.receivedSize += ChunkSize
+	for len(s.inFlight) > 0 && !s.inFlight[0].ackTime.After(time.Now()) && (!s.client.isDead || s.client.network.isClosed) {
+		s.client.receivedSize += s.inFlight[0].size
+		s.inFlight, s.acknowledgedSize = s.inFlight[1:], s.acknowledgedSize+s.inFlight[0].size
 	}
 	return SocketState{
-		AcknowledgedSize: s.acknowledgedSize, InFlightSize: int64(len(s.ackTimes)) * ChunkSize, ReceiveWindow: 1 << 30,
+		AcknowledgedSize: s.acknowledgedSize, InFlightSize: s.writtenSize - s.acknowledgedSize, ReceiveWindow: 1 << 30,
 		SegmentSize: 1448, MinRoundTripTime: s.client.roundTripTime,
 	}
 }
 
-func (s *fakeSocket) writeChunk() {
+func (s *fakeSocket) writeChunk(size int64) {
 	network := s.client.network
 	network.mutex.Lock()
 	defer network.mutex.Unlock()
-	arrival := s.client.link.passBytes(network.link.passBytes(time.Now(), ChunkSize), ChunkSize)
-	s.ackTimes = append(s.ackTimes, arrival.Add(s.client.roundTripTime))
+	arrival := s.client.link.passBytes(network.link.passBytes(time.Now(), size), size)
+	s.inFlight, s.writtenSize = append(s.inFlight, fakeChunk{size, arrival.Add(s.client.roundTripTime)}), s.writtenSize+size
 }
 
 type fakeNetwork struct {
@@ -75,6 +80,8 @@ type fakeNetwork struct {
 	link     fakeLink
 	clients  []*fakeClient
 	isClosed bool
+	// scalesRequests applies to the flows of further clients.
+	scalesRequests bool
 }
 
 // runOnNetwork also checks that the sender keeps no state once all flows are closed.
@@ -108,6 +115,7 @@ func (n *fakeNetwork) addClient(mbps float64, roundTripTime time.Duration, flowC
 	for range flowCount {
 		socket := &fakeSocket{client: client}
 		flow := n.sender.openSocketFlow(socket, route{"gateway", fmt.Sprint(len(n.clients))})
+		flow.ScalesRequests = n.scalesRequests
 		n.flows.Go(func() {
 			defer flow.Close()
 			for {
@@ -117,7 +125,7 @@ func (n *fakeNetwork) addClient(mbps float64, roundTripTime time.Duration, flowC
 				case <-n.ctx.Done():
 					return
 				}
-				socket.writeChunk()
+				socket.writeChunk(int64(request.Size))
 				request.Finish()
 			}
 		})
@@ -271,4 +279,18 @@ func TestReadQueueStaysShortWhenTheLinkRateFalls(t *testing.T) {
 		n.flows.Wait()
 		assert.Less(t, n.link.maxDelay, 200*time.Millisecond)
 	})
+}
+
+func TestScaledRequestsFillAStationsLinkWithAShortQueue(t *testing.T) {
+	for _, mbps := range []float64{1, 2, 100} {
+		for _, roundTripTime := range []time.Duration{nearRoundTrip, 40 * time.Millisecond} {
+			runOnNetwork(t, 1000, func(t *testing.T, n *fakeNetwork) {
+				n.scalesRequests = true
+				hub := n.addClient(mbps, roundTripTime, 6)
+				assert.Greater(t, n.measureRates()[0], 0.8*mbps, "%v Mbit/s, %s", mbps, roundTripTime)
+				// A distant link can have linkSettings.minLimit divided by its queued share in flight.
+				assert.Less(t, n.getMaxDelay(&hub.link), 150*time.Millisecond+2*roundTripTime, "%v Mbit/s, %s", mbps, roundTripTime)
+			})
+		}
+	}
 }
