@@ -56,7 +56,7 @@ lint: tools web-lint web-check-bundle
 
 # The race detector makes the single-threaded simulations 20 times slower and has nothing to find in them.
 test-simulation: tools
-	go test ./internal/role/control/planner # its large simulations skip under -race
+	go test ./internal/role/control/planner ./internal/role/record/parity # their large simulations skip under -race
 	go test ./internal/videolog/protocol -seeds 2000
 	go test ./internal/role/capture/analysis -run 'HealthyOwners|StandbyAlertsWhen|StandbyOnSlow' -seeds 2000
 	scripts/run-seeds internal/role/control DeletionSimulationKeeps 2000

@@ -20,6 +20,7 @@ require (
 	github.com/eclipse/paho.mqtt.golang v1.5.2
 	github.com/fxamacker/cbor/v2 v2.9.6
 	github.com/hashicorp/golang-lru/v2 v2.0.7
+	github.com/klauspost/reedsolomon v1.15.1
 	github.com/minio/highwayhash v1.0.4
 	github.com/prometheus/client_golang v1.25.0
 	github.com/schollz/progressbar/v3 v3.19.1
@@ -36,7 +37,10 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require go.etcd.io/etcd/client/v3 v3.7.4 // indirect
+require (
+	github.com/klauspost/cpuid/v2 v2.4.2 // indirect
+	go.etcd.io/etcd/client/v3 v3.7.4 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

@@ -56,6 +56,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Long epoch histories](epoch-history.md)
 - [Writing to few hard disks at a time](hard-disks.md)
 - [Readers on hard disks](noisy-readers.md)
+- [Parity in place of the second copy](parity.md)
 - [Placement](placement.md)
 - [Which unencrypted segments a reader trusts](plaintext-segments.md)
 - [Reading the tail without its owner](read-after-acknowledge.md)

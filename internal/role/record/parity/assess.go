@@ -1,0 +1,268 @@
+package parity
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math/bits"
+	"slices"
+
+	"github.com/faircam/faircam/internal/videolog/segment"
+)
+
+// Transfer gives a part of a stripe to a node. The sender copies it from a whole copy or rebuilds it. It first adds the
+// destination to the nodeset of the span's epoch, or for a row to that of every epoch of the stripe.
+type Transfer struct {
+	// Span is zero for a row.
+	Span        Span
+	Row         int
+	Destination string
+}
+
+// IsRow reports whether the transfer is of Row and not of Span.
+func (t Transfer) IsRow() bool { return t.Span == Span{} }
+
+// Assessment is a round's result for one stripe.
+type Assessment struct {
+	Tolerance Tolerance
+	// AllowsDrop means that the stripe replaces the journal copies of its segments.
+	AllowsDrop bool
+	// ExcusesSecondCopy is false if the node must not report the stripe's segments as coded, so that they get two copies.
+	ExcusesSecondCopy bool
+	// IsUnrecoverable means that too many shards are gone for good. Until then, the node reports that the stripe's segments
+	// may exist, even if it excuses nothing.
+	IsUnrecoverable bool
+	// IsPending means that Tolerance is Degraded and that repair has not given the stripe up, or that it is about to rise.
+	IsPending bool
+	// Repairer is the one holder of a row that makes the transfers.
+	Repairer  string
+	Transfers []Transfer
+}
+
+// part is a row, or segments of a column that have the same holders.
+type part struct {
+	Transfer    // without a Destination
+	shard       int
+	bytes       int64
+	firstHolder string
+	// holders are staying, and do not count a journal. hasSource also counts what can only be read.
+	holders   []*Node
+	hasSource bool
+}
+
+// Assess compares a stripe with the survey. The caller has had one of its rows since before the survey began.
+func (s *Survey) Assess(stripe *Stripe) Assessment {
+	parts, repairer, lowest := s.listParts(stripe)
+	planner := &planner{survey: s, stripe: stripe, parts: parts}
+	result := Assessment{ExcusesSecondCopy: true, Repairer: repairer}
+	for _, tolerance := range []Tolerance{ToleratesDomain, ToleratesMachines} {
+		if planner.isSatisfied(tolerance) {
+			result.Tolerance, result.AllowsDrop = tolerance, tolerance >= s.Required
+			break
+		}
+	}
+	if result.AllowsDrop {
+		return result
+	} else if lowest == Awaited || !s.IsViewCurrent {
+		result.IsPending = true
+		return result
+	} else if !planner.isRecoverable() {
+		result.ExcusesSecondCopy, result.IsUnrecoverable = false, lowest >= Dead
+		return result
+	}
+	for tolerance := s.Required; tolerance > result.Tolerance; tolerance-- {
+		if transfers, isComplete := planner.planTransfers(tolerance, true); isComplete {
+			result.Transfers, result.IsPending = planner.reserveSpace(transfers), true
+			return result
+		}
+	}
+	if result.Tolerance == Degraded {
+		// Nodes or space are lacking. What has no holder goes wherever it fits, because a whole copy survives by itself.
+		_, result.ExcusesSecondCopy = planner.planTransfers(ToleratesMachines, false)
+		transfers, _ := planner.planTransfers(Degraded, true)
+		result.Transfers = planner.reserveSpace(slices.DeleteFunc(transfers, func(next part) bool { return next.IsRow() }))
+		result.IsPending = result.ExcusesSecondCopy ||
+			slices.ContainsFunc(parts, func(next part) bool { return !next.IsRow() && len(next.holders) == 0 })
+	}
+	return result
+}
+
+// listParts also returns the lowest Presence of the members.
+func (s *Survey) listParts(stripe *Stripe) (parts []part, repairer string, lowest Presence) {
+	lowest = Answered
+	membershipCounts, epochs := map[*Node]int{}, stripe.ListEpochs()
+	for _, id := range epochs {
+		members := s.listMembers(id)
+		if len(members) == 0 {
+			lowest = Awaited
+		}
+		for _, member := range members {
+			membershipCounts[member]++
+			lowest = min(lowest, member.Presence)
+		}
+	}
+	for column, pieces := range stripe.Columns {
+		for _, piece := range pieces {
+			parts = appendPieceParts(parts, column, piece, s.listMembers(piece.EpochID))
+		}
+	}
+	for row, firstHolder := range stripe.FirstRowHolders {
+		next := part{Transfer: Transfer{Row: row}, shard: len(stripe.Columns) + row, bytes: stripe.RowBytes, firstHolder: firstHolder}
+		for _, node := range s.Nodes {
+			if node.Rows[RowID{stripe.ID, row}] {
+				next.hasSource, repairer = true, cmp.Or(repairer, node.Name)
+				if node.isStaying() && membershipCounts[node] == len(epochs) { // Readers ask only members.
+					next.holders = append(next.holders, node)
+				}
+			}
+		}
+		parts = append(parts, next)
+	}
+	return parts, repairer, lowest
+}
+
+// appendPieceParts divides a piece wherever a run of a member starts or ends.
+func appendPieceParts(parts []part, column int, piece Piece, members []*Node) []part {
+	starts := []uint64{piece.First, piece.Last + 1}
+	for _, member := range members {
+		for _, runs := range [][]segment.Run{member.Data[piece.EpochID], member.Journal[piece.EpochID]} {
+			for _, run := range runs {
+				if run.First <= piece.Last && run.Last >= piece.First {
+					starts = append(starts, max(run.First, piece.First), min(run.Last, piece.Last)+1)
+				}
+			}
+		}
+	}
+	slices.Sort(starts)
+	starts = slices.Compact(starts)
+	for index, first := range starts[:len(starts)-1] {
+		next := part{
+			Transfer: Transfer{Span: Span{piece.EpochID, first, starts[index+1] - 1}}, shard: column, firstHolder: piece.FirstHolder,
+			bytes: piece.Bytes * int64(starts[index+1]-first) / int64(piece.Last-piece.First+1),
+		}
+		for _, member := range members {
+			hasData := containsSequence(member.Data[piece.EpochID], first)
+			next.hasSource = next.hasSource || hasData || containsSequence(member.Journal[piece.EpochID], first)
+			if hasData && member.isStaying() {
+				next.holders = append(next.holders, member)
+			}
+		}
+		parts = append(parts, next)
+	}
+	return parts
+}
+
+// planner assigns the parts of one stripe to nodes.
+type planner struct {
+	survey *Survey
+	stripe *Stripe
+	parts  []part
+}
+
+func (p *planner) isRecoverable() bool {
+	var incompleteShards uint
+	for _, next := range p.parts {
+		if !next.hasSource {
+			incompleteShards |= 1 << next.shard
+		}
+	}
+	return bits.OnesCount(incompleteShards) <= RowCount
+}
+
+func (p *planner) isSatisfied(tolerance Tolerance) bool {
+	if len(p.keepHolders(newAssignment(tolerance))) == 0 {
+		return true
+	}
+	transfers, isComplete := p.consolidateShards(tolerance, false)
+	return isComplete && len(transfers) == 0
+}
+
+// keepHolders assigns each part to its first holder, or else to another one, and returns the parts that are left.
+func (p *planner) keepHolders(shards *assignment) (remaining []part) {
+	for _, next := range p.parts {
+		index := slices.IndexFunc(next.holders, func(node *Node) bool { return node.Name == next.firstHolder })
+		if index < 0 || shards.assignFirst(next.holders[index:index+1], next.shard) == nil {
+			remaining = append(remaining, next)
+		}
+	}
+	return slices.DeleteFunc(remaining, func(next part) bool { return shards.assignFirst(next.holders, next.shard) != nil })
+}
+
+// planTransfers returns parts with their destinations. It moves only the parts without a valid holder if it can. Extra
+// copies can make that impossible, by letting one column occupy the spare machines.
+func (p *planner) planTransfers(tolerance Tolerance, needsSpace bool) (transfers []part, isComplete bool) {
+	shards, reservedBytes := newAssignment(tolerance), map[*Node]int64{}
+	remaining := p.keepHolders(shards)
+	for _, next := range remaining {
+		candidates := p.listCandidates(next.shard, func(node *Node) bool {
+			return !needsSpace || node.SpareBytes-reservedBytes[node] >= next.bytes
+		}, func(node *Node) int64 { // A machine that serves the shard already leaves the others free.
+			if shard, isUsed := shards.shardByMachine[node.Machine]; isUsed && shard == next.shard {
+				return 0
+			}
+			return 1
+		})
+		if destination := shards.assignFirst(candidates, next.shard); destination != nil {
+			next.Destination, reservedBytes[destination] = destination.Name, reservedBytes[destination]+next.bytes
+			transfers = append(transfers, next)
+		}
+	}
+	if isComplete = len(transfers) == len(remaining); isComplete || tolerance == Degraded {
+		return transfers, isComplete
+	}
+	return p.consolidateShards(tolerance, needsSpace)
+}
+
+// consolidateShards gives each shard to one machine, preferably the one that lacks the fewest of its bytes.
+func (p *planner) consolidateShards(tolerance Tolerance, needsSpace bool) (transfers []part, isComplete bool) {
+	shards := newAssignment(tolerance)
+	for shard := range len(p.stripe.Columns) + RowCount {
+		var totalBytes int64
+		heldBytes := map[*Node]int64{}
+		for _, next := range p.parts {
+			if next.shard == shard {
+				totalBytes += next.bytes + 1
+				for _, holder := range next.holders {
+					heldBytes[holder] += next.bytes + 1
+				}
+			}
+		}
+		getMissingBytes := func(node *Node) int64 { return totalBytes - heldBytes[node] }
+		destination := shards.assignFirst(p.listCandidates(shard, func(node *Node) bool {
+			return !needsSpace || getMissingBytes(node) <= max(node.SpareBytes, 0)
+		}, getMissingBytes), shard)
+		if destination == nil {
+			return nil, false
+		}
+		for _, next := range p.parts {
+			if next.shard == shard && !slices.Contains(next.holders, destination) {
+				next.Destination = destination.Name
+				transfers = append(transfers, next)
+			}
+		}
+	}
+	return transfers, true
+}
+
+// listCandidates returns the eligible staying nodes by cost. A hash of the stripe breaks ties, so that the shards of a
+// lost machine go to all others, and each round repeats the choice of the last.
+func (p *planner) listCandidates(shard int, isEligible func(*Node) bool, getCost func(*Node) int64) []*Node {
+	ranks := map[*Node]uint64{}
+	candidates := slices.DeleteFunc(slices.Clone(p.survey.Nodes), func(node *Node) bool {
+		hash := fnv.New64a()
+		_, _ = hash.Write(append(append([]byte(node.Name), byte(shard)), p.stripe.ID[:]...)) // It never fails.
+		ranks[node] = hash.Sum64()
+		return !node.isStaying() || !isEligible(node)
+	})
+	slices.SortFunc(candidates, func(a, b *Node) int {
+		return cmp.Or(cmp.Compare(getCost(a), getCost(b)), cmp.Compare(ranks[a], ranks[b]))
+	})
+	return candidates
+}
+
+func (p *planner) reserveSpace(parts []part) (transfers []Transfer) {
+	for _, next := range parts {
+		p.survey.findNode(next.Destination).SpareBytes -= next.bytes
+		transfers = append(transfers, next.Transfer)
+	}
+	return transfers
+}
