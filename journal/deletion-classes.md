@@ -41,3 +41,5 @@ so a volume of which half has expired is compacted. That is the only rewriting b
 - The expiry time covered the volumes below the oldest open one's counter. With two classes, a volume that may stay open for 10 minutes blocked a retention of 20 s. Each volume now notes
   that it was closed when a policy arrived; the counter remains for restarts.
 - Compaction first compared a volume's start with its camera's expiry time. After a lengthening that time stands still, so the oldest volumes never qualified. It now uses the remaining lifetime.
+- The first version routed cameras to disks by rate alone. Nine retentions then cost each commit nine fsyncs, and on twelve modelled hard disks the slowest commit took 1,038 ms. A camera now
+  goes to a disk that already writes its retention, or to an idle one: 92 ms, and 233 to 354 ms on six disks.

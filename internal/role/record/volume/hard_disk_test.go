@@ -3,6 +3,7 @@ package volume
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -190,5 +191,22 @@ func TestBackloggedDiskIsSharedByDeclaredBitrate(t *testing.T) {
 		}
 		time.Sleep(550 * time.Millisecond)
 		require.InEpsilon(t, 3, float64(f.listAllRuns("large")[0].Last)/float64(f.listAllRuns("small")[0].Last), 0.25)
+	})
+}
+
+func TestRetentionsAreSpreadOverTheHardDisks(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		l := newFeedLoad(t, 12, hardDiskModel, Options{})
+		policy := Policy{Retention: 14 * 24 * time.Hour, CameraExpiries: map[string]CameraExpiry{}}
+		for feed := range feedCount {
+			policy.CameraExpiries[fmt.Sprint(feed)] = CameraExpiry{OwnRetention: time.Duration(feed%9) * 24 * time.Hour}
+		}
+		l.SetPolicy(policy)
+		l.record(1, 20)
+		l.maxWait = 0 // New disks start with small volumes.
+		l.record(21, 40)
+		t.Logf("slowest commit %v", l.maxWait)
+		require.Less(t, l.maxWait, slowCommitTime)
+		require.False(t, slices.ContainsFunc(l.GetStatus(), func(status DiskStatus) bool { return status.IsSaturated }))
 	})
 }

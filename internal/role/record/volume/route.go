@@ -26,7 +26,11 @@ type routeKey struct {
 // routeWrite returns the writer for a segment. Like every function in this file, it is called under Store.mutex.
 func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 	key, size := routeKey{camera: pending.Camera}, int64(len(pending.Body.Bytes))
-	compareLoad := compareLiveLoad
+	var ownRetention time.Duration
+	if s.policy != nil {
+		ownRetention = s.policy.CameraExpiries[pending.Camera].OwnRetention
+	}
+	compareLoad := func(a, b *writer) int { return compareLiveLoad(a, b, ownRetention) }
 	if pending.isRepair {
 		key.isRepair, key.block, compareLoad = true, pending.Sequence/maxExtentLength, compareRepairLoad
 	}
@@ -55,7 +59,9 @@ func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 		)
 	})
 	if selected != current {
-		s.routes[key] = selected
+		if s.routes[key] = selected; !slices.Contains(selected.routedRetentions, ownRetention) {
+			selected.routedRetentions = append(selected.routedRetentions, ownRetention)
+		}
 		selected.routedBytesPerSecond += float64(size) / max(pending.End.Sub(pending.Start), time.Millisecond).Seconds()
 	}
 	return selected, nil
@@ -93,11 +99,11 @@ func compareRepairLoad(a, b *writer) int {
 		cmp.Compare(a.disk.liveWriter.routedBytesPerSecond, b.disk.liveWriter.routedBytesPerSecond))
 }
 
-// compareLiveLoad orders writers that are in use and below activeDiskBytesPerSecond first, then those of idle disks, and
-// then the others by their disk's rate.
-func compareLiveLoad(a, b *writer) int {
+// compareLiveLoad orders writers that are in use for ownRetention and below activeDiskBytesPerSecond first, then those of
+// idle disks, and then the others by their disk's rate. Each further retention on a disk costs each commit an fsync.
+func compareLiveLoad(a, b *writer, ownRetention time.Duration) int {
 	hasSpareRate := func(w *writer) bool {
-		return w.routedBytesPerSecond > 0 && w.routedBytesPerSecond < activeDiskBytesPerSecond
+		return slices.Contains(w.routedRetentions, ownRetention) && w.routedBytesPerSecond < activeDiskBytesPerSecond
 	}
 	getDiskRate := func(w *writer) float64 {
 		return w.disk.liveWriter.routedBytesPerSecond + w.disk.repairWriter.routedBytesPerSecond
@@ -123,5 +129,5 @@ func (d *disk) getAvailableShare() float64 {
 // clearRoutes lets the writer's cameras choose a disk again, which rotates the writes over all disks.
 func (w *writer) clearRoutes() {
 	maps.DeleteFunc(w.disk.store.routes, func(_ routeKey, current *writer) bool { return current == w })
-	w.routedBytesPerSecond = 0
+	w.routedBytesPerSecond, w.routedRetentions = 0, nil
 }

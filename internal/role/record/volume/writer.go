@@ -55,11 +55,13 @@ type writer struct {
 	weights map[string]int
 	// routedBytesPerSecond is the rate of the cameras that were routed here since the last volume was closed.
 	routedBytesPerSecond float64
-	lastSyncTime         time.Duration
-	inFlight             []*write
-	commitStart          time.Time
-	lastCommitTime       time.Duration
-	behindDuration       time.Duration // of the latest consecutive commits that were behind or left a backlog
+	// routedRetentions has each CameraExpiry.OwnRetention of those cameras.
+	routedRetentions []time.Duration
+	lastSyncTime     time.Duration
+	inFlight         []*write
+	commitStart      time.Time
+	lastCommitTime   time.Duration
+	behindDuration   time.Duration // of the latest consecutive commits that were behind or left a backlog
 }
 
 func newWriter(d *disk, isRepair bool) *writer {
