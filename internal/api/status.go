@@ -47,13 +47,15 @@ type CameraCounts struct {
 
 // Storage sums the record nodes.
 type Storage struct {
-	UsedBytes     int64      `json:"used_bytes"`
-	CapacityBytes int64      `json:"capacity_bytes"`
-	OldestVideo   *time.Time `json:"oldest_video"`
-	HeldBytes     int64      `json:"held_bytes"`
+	UsedBytes      int64      `json:"used_bytes"`
+	CapacityBytes  int64      `json:"capacity_bytes"`
+	OldestVideo    *time.Time `json:"oldest_video"`
+	HeldBytes      int64      `json:"held_bytes"`
+	ProtectedSince *time.Time `json:"protected_since,omitempty" doc:"Without a retention: older video is readable until its space is needed, but is not repaired and may have one copy."`
 	// RetentionSeconds is the configured retention. Zero keeps whatever the disks hold.
 	RetentionSeconds float64 `json:"retention_seconds"`
-	// CapacitySeconds is how much video the disks hold at the cameras' declared rates.
+	// CapacitySeconds is how much video the disks hold at the cameras' declared rates, beside that of the cameras with their
+	// own retention.
 	CapacitySeconds float64 `json:"capacity_seconds"`
 	// UnacknowledgedLossSeconds sums, by cause, the lost video of all cameras that no admin has acknowledged.
 	UnacknowledgedLossSeconds map[string]float64 `json:"unacknowledged_loss_seconds,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/faircam/faircam/internal/api"
 )
@@ -56,6 +57,9 @@ func buildStatusRows(status api.Status) [][]any {
 	}
 	if storage.CapacitySeconds > 0 {
 		retention += "; space for " + formatSeconds(storage.CapacitySeconds)
+	}
+	if storage.ProtectedSince != nil {
+		retention += "; video before " + storage.ProtectedSince.UTC().Format(time.RFC3339) + " is not repaired and may have one copy"
 	}
 	var reservations []string
 	for _, resource := range status.Resources {

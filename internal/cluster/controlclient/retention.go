@@ -90,6 +90,10 @@ type RetentionStatus struct {
 	PendingClockStep time.Duration `cbor:"PendingClockStep,omitempty"`
 	// ClockStepBytes estimates the video, counting both copies, that a confirmation of the clock would expire.
 	ClockStepBytes int64 `cbor:"ClockStepBytes,omitempty"`
+	// OwnRetentionBytes is the disk space that the cameras with their own retention reserve. ClusterRetentionBytesPerSecond
+	// is the rate at which the others fill disks.
+	OwnRetentionBytes              float64 `cbor:"OwnRetentionBytes,omitempty"`
+	ClusterRetentionBytesPerSecond float64 `cbor:"ClusterRetentionBytesPerSecond,omitempty"`
 	// ShortageBytes is by how much the stored video and the admitted cameras will exceed all disks, or zero.
 	ShortageBytes int64 `cbor:"ShortageBytes,omitempty"`
 	// LostDurations sums the unacknowledged losses of all cameras, by cause.

@@ -55,7 +55,7 @@ function LeaderStatistics({ status }: { status: Status }) {
 }
 
 function RetentionStatistic({
-  storage: { capacity_seconds, retention_seconds, oldest_video },
+  storage: { capacity_seconds, retention_seconds, oldest_video, protected_since },
 }: {
   storage: ClusterStorage;
 }) {
@@ -76,6 +76,11 @@ function RetentionStatistic({
           </button>
         )}
       </div>
+      {protected_since && (
+        <div>
+          Repaired only back to <Age since={protected_since} />. Older video may have one copy.
+        </div>
+      )}
       {oldest_video && (
         <div>
           Oldest video: <Age since={oldest_video} />

@@ -75,7 +75,7 @@ var resources = []resource{
 		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
 		func(d Demand, s storageSettings) float64 {
-			return cluster.GetRedundancy().GetSpaceFactor() * d.computeStoredBytes(s)
+			return cluster.GetRedundancy().GetSpaceFactor() * d.ComputeStoredBytes(s.retention, s.segmentDuration)
 		},
 	},
 	{

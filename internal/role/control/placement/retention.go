@@ -43,13 +43,13 @@ func (d Demand) GetStoredRates(segmentDuration time.Duration) StoredRates {
 	return rates
 }
 
-// computeStoredBytes returns the size of one copy of the video that has a retention.
-func (d Demand) computeStoredBytes(storage storageSettings) (storedBytes float64) {
-	rates := d.GetStoredRates(storage.segmentDuration)
+// ComputeStoredBytes returns the size of one copy of the video that has a retention.
+func (d Demand) ComputeStoredBytes(clusterRetention, segmentDuration time.Duration) (storedBytes float64) {
+	rates := d.GetStoredRates(segmentDuration)
 	for _, own := range d.OwnRetentions {
 		storedBytes += rates[own.Retention] * ComputeStoredDuration(own.Retention).Seconds()
 	}
-	return storedBytes + rates[0]*ComputeStoredDuration(storage.retention).Seconds()
+	return storedBytes + rates[0]*ComputeStoredDuration(clusterRetention).Seconds()
 }
 
 // ListOwnRetentions returns the distinct nonzero values of cluster.CameraSpec.Retention in ascending order, including

@@ -51,6 +51,7 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 			status.Storage.CapacitySeconds = float64(status.Storage.CapacityBytes) / resource.Reserved
 		}
 	}
+	completeStorage(&status.Storage, report.Settings, report.Retention)
 	status.Problems = listProblems(slices.Concat(report.Warnings, listDetectionWarnings(report.Nodes)), status)
 	status.Healthy = !slices.ContainsFunc(status.Problems, func(problem api.Health) bool { return !problem.Notice })
 	return status
@@ -88,6 +89,18 @@ func addCaptureReport(status *api.Status, report cluster.NodeReport) *api.Captur
 	status.MaxRecordingLagMS = max(status.MaxRecordingLagMS, node.MaxRecordingLagMS)
 	status.MaxFrameAgeMS = max(status.MaxFrameAgeMS, node.MaxFrameAgeMS)
 	return node
+}
+
+// completeStorage takes the cameras with their own retention out of CapacitySeconds, and sets ProtectedSince.
+func completeStorage(storage *api.Storage, settings cluster.Settings, retention controlclient.RetentionStatus) {
+	if rate := retention.ClusterRetentionBytesPerSecond; rate > 0 {
+		storage.CapacitySeconds = max(float64(storage.CapacityBytes)-retention.OwnRetentionBytes, 1) / rate
+	} else if retention.OwnRetentionBytes > 0 {
+		storage.CapacitySeconds = 0
+	}
+	if settings.Retention == 0 && storage.OldestVideo != nil && storage.OldestVideo.Before(settings.ExpiryTime.Std()) {
+		storage.ProtectedSince = new(settings.ExpiryTime.Std())
+	}
 }
 
 func addRecordReport(storage *api.Storage, report *cluster.RecordReport, isSlow bool) *api.RecordNode {
