@@ -56,6 +56,25 @@ first counted as caught by a check that also failed without them, so each catchi
 **Not modelled:** volumes, the keyframe distance, several groups at a time, changes of retention, restores of control, mixed versions, provisional seals (the successor just waits) and the gateway's reads.
 The fence is the simulation's own, not `videolog/protocol`'s. An eviction counts as a data loss on its machine.
 
+## Forming groups
+
+An experiment ran the real `Pack` on one window, with one seed. Cameras vary by 25%, a tenth of them send four times as much, and each has a given data node, as with a local first copy. A camera takes the next group
+in turn, or the one with the least `total + k × bytes from its machine + k/2 × bytes from its rack`. Entries are raw bytes for each byte of video, and the fullest node's excess over the mean.
+
+| machines, racks, cameras, code | groups | in turn | by least bytes |
+| --- | --- | --- | --- |
+| 65, 12, 6,000, 10+2 | 130 | 1.242, 11% | 1.236, 6% |
+| the same | **65** | 1.224, 5% | **1.217, 2%** |
+| 75, 6, 6,000, 10+2 | 75 | 1.344, 7% | 1.221, 3% |
+| 111, 3, 6,000, 4+2 | 111 | 1.664, 12% | 1.511, 3% |
+| 14, none, 560, 10+2 | 14 | 1.394, 9% | 1.274, 3% |
+| 14, none, 60, 10+2 | 2 | 1.310, 90% | 1.331, 88% |
+| the same | 7 | 1.580, 44% | 1.407, 42% |
+| 6, none, 240, 3+2 | 3 | 1.687, 8% | 1.749, 15% |
+
+One group for each machine beats two. Small clusters are the hard case: a machine serves one column, so twelve equal machines fill ten columns badly, and few cameras cannot fill several groups. Reaching 1.3 on
+14 machines with few cameras probably needs groups of exactly ten data machines that rotate over time, without the local first copy. That was not tried.
+
 ## Remaining steps
 
 No copy may be dropped before step 5.

@@ -199,3 +199,22 @@ func TestClonedMachineIsRefused(t *testing.T) {
 	c.waitForProblem("duplicate_node")
 	require.Equal(t, original.Address, c.getNodeStatus(t, original.Name).Address)
 }
+
+func TestCameraWithItsOwnRetentionExpiresAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, launcher.Options{Retention: 3 * time.Minute}, 3, 2, 0.3)
+	recorded, short := c.recordFor(2*time.Second), c.cameraIDs[0]
+	camera, err := c.API.GetCamera(t.Context(), short)
+	require.NoError(t, err)
+	camera.Retention = "3s"
+	_, err = c.API.PutCamera(t.Context(), short, camera.CameraSpec)
+	require.ErrorContains(t, err, "repeat the request with confirm")
+	camera.Confirm = true
+	camera, err = c.API.PutCamera(t.Context(), short, camera.CameraSpec)
+	require.NoError(t, err)
+	require.Equal(t, "3s", camera.Retention)
+
+	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, "expired", c.getGapCause(t, recorded[0])) })
+	c.verifySegments(slices.DeleteFunc(recorded, func(listed api.Segment) bool { return listed.Camera == short }))
+	c.requireNoProblem("video_lost")
+}
