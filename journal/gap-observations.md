@@ -28,6 +28,19 @@ A lost connection is published after 1 s, because that is how long a shared loss
 
 - The comparison was first made when the gap was published. A stall has its symptom only after 2 s, when the peers can have recovered from a short outage. Any tick from 1 s of silence on now counts.
 - Confirming every observation would have blamed cameras for a successor's slow first handshake. Only a gap that follows video is compared.
+- A reboot across two moves stayed wrong. The owner had two of its four cameras in the outage, so nothing was confirmed, and each new owner took the refusals of its first 3 s for another node's session. A camera
+  that answers now confirms the observation, a new owner inherits that outage, and such a refusal makes no claim after a lost connection.
+
+## Results
+
+Local clusters with 16 cameras on four capture nodes, one run each. Three scenarios of mass reconnections and rolling restarts alone had no wrong cause even before the change, so these force the moves.
+
+| trigger | before | after |
+| --- | --- | --- |
+| All cameras fail for 10 s, and one node is paused repeatedly as they return, which moves its four cameras | 43 s of 170 s `capture_stalled` | none of 170 s |
+| Two cameras reboot for 7 and 10 s, while their owner and then their next owners are terminated | 7.9 s of 18.5 s `capture_failover` or `discontinuity` | none of 18.1 s |
+
+The pauses lasted 0.45 s before and 0.8 s after, since the planner had changed meanwhile and shorter ones moved nothing. The run at 6,000 cameras was not repeated.
 
 ## The other wrong causes
 

@@ -11,7 +11,9 @@
 //	the same, by a node that lost the camera as slow  capture_stalled
 //	the same, at the replacement of a failed owner    none
 //	the same, otherwise                               that cause
-//	a handover                                        that cause, with the lowest rank
+//	a new owner's refused session, after a claim that
+//	  the camera was silent or unreachable            none, since no other node had a session
+//	any other handover                                that cause, with the lowest rank
 //
 // Silence is confirmed by its Gap.IsConfirmed, or if both the failed owner and the next recorder observed it. Gateways
 // list gaps by these rules, and a new owner applies them to the gap that it announces.
@@ -78,10 +80,11 @@ type Part struct {
 	Message string
 }
 
-// AppendClaims appends the claims of the observations that may explain h.
+// AppendClaims appends the claims of the observations that may explain h. They are in time order.
 func AppendClaims(claims []Claim, h Hole, observations []Observation) []Claim {
 	isSeenTwice := h.FailedOwner != "" && h.Recorder != "" && h.Recorder != h.FailedOwner &&
 		h.hasLostConnection(h.FailedOwner, observations) && h.hasLostConnection(h.Recorder, observations)
+	isCameraLost := false
 	for _, observed := range observations {
 		gap, node := observed.Gap, observed.Node
 		claim := Claim{max(observed.Time, h.Start), gap.Cause, gap.Message, getRank(gap.Cause, gap.End != 0)}
@@ -90,13 +93,17 @@ func AppendClaims(claims []Claim, h Hole, observations []Observation) []Claim {
 			continue
 		case gap.Cause == cluster.CauseCaptureStalled && h.IsWithinEpoch && node != "" && h.Recorder != "" && node != h.Recorder:
 			continue
+		case isCameraLost && node != "" && (gap.Cause == cluster.CauseDiscontinuity || gap.Cause == cluster.CauseCaptureFailover):
+			continue
 		case !gap.Cause.IsConnectionFailure(), gap.IsConfirmed, isSeenTwice:
 		case node != "" && node == h.SlowOwner:
 			claim.Cause, claim.Message = cluster.CauseCaptureStalled, "capture node "+node+" fell behind its peers, and lost the camera"
 		case h.IsFailover, node != "" && node == h.FailedOwner:
 			continue
 		}
-		claims = append(claims, claim)
+		if claims = append(claims, claim); claim.Rank != RankDerived || claim.Time > h.Start {
+			isCameraLost = claim.Cause.IsConnectionFailure()
+		}
 	}
 	return claims
 }

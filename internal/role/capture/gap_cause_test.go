@@ -97,3 +97,32 @@ func TestOnlyALongWaitForCreditExplainsALoss(t *testing.T) {
 		require.Equal(t, expected, p.observer.explainLoss(cluster.Gap{Cause: cluster.CauseCameraStalled}, now.Add(-2*time.Second)).Cause)
 	}
 }
+
+// The camera refuses every node from 8 s to 16 s. It moves after 1 s and again after 3 s, as in a rolling restart.
+func TestRebootKeepsItsCauseAcrossTwoMoves(t *testing.T) {
+	for _, firstReason := range []cluster.MoveReason{cluster.MoveDrain, cluster.MoveOwnerFailing} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{kind: singleSessionCamera, gopLength: 25})
+			c.assignCamera("capture-0", "")
+			time.Sleep(8200 * time.Millisecond)
+			c.sessionCount.Add(1)
+			nodes[0].mustReconnect.Store(true)
+			for index, reason := range []cluster.MoveReason{firstReason, cluster.MoveDrain} {
+				time.Sleep(time.Duration(index)*2*time.Second + 500*time.Millisecond)
+				c.setCandidate(nodes[index+1].getName())
+				time.Sleep(500 * time.Millisecond)
+				c.moveCamera(nodes[index+1].getName(), "", cluster.Move{Reason: reason, ClosesFirst: true})
+			}
+			time.Sleep(3 * time.Second)
+			c.sessionCount.Add(-1)
+			time.Sleep(10 * time.Second)
+			require.Len(t, c.listGaps(), 1, firstReason)
+			require.Equal(t, cluster.CauseCameraUnreachable, c.listGaps()[0].Cause, firstReason)
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			for _, event := range c.gapEvents {
+				require.Equal(t, cluster.CauseCameraUnreachable, event.Gap.Cause, "%s: %s", firstReason, event.ID)
+			}
+		})
+	}
+}

@@ -41,8 +41,8 @@ func (s gapState) awaitsConfirmation() bool {
 type gapTracker struct {
 	camera  string
 	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
-	// wasAsTimelyAsPeers decides Gap.IsConfirmed, once for each loss of video.
-	wasAsTimelyAsPeers func(videoEnd clock.Time) bool
+	// isLossConfirmed decides Gap.IsConfirmed, once for each loss of video.
+	isLossConfirmed func(videoEnd clock.Time) bool
 
 	mutex  sync.Mutex
 	state  gapState
@@ -94,7 +94,7 @@ func (g *gapTracker) awaitsComparison(now clock.Time) bool {
 
 func (g *gapTracker) publishBeginning() {
 	if g.state.awaitsConfirmation() {
-		g.state.IsConfirmed, g.state.isCompared = g.wasAsTimelyAsPeers(g.state.since), true
+		g.state.IsConfirmed, g.state.isCompared = g.isLossConfirmed(g.state.since), true
 	}
 	if g.state.isDue = false; !g.state.isPublished {
 		g.state.isPublished = g.publishState(0)

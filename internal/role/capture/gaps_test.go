@@ -14,7 +14,7 @@ const testOrigin = clock.Time(1_800_000_000 * time.Second)
 
 func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 	var events []cluster.Event
-	gaps := gapTracker{wasAsTimelyAsPeers: func(clock.Time) bool { return false }, publish: func(event cluster.Event) bool {
+	gaps := gapTracker{isLossConfirmed: func(clock.Time) bool { return false }, publish: func(event cluster.Event) bool {
 		events = append(events, event)
 		return true
 	}}
@@ -35,7 +35,7 @@ func TestGapEventsCoverEachCauseOnce(t *testing.T) {
 }
 
 func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
-	tracker := gapTracker{wasAsTimelyAsPeers: func(clock.Time) bool { return false }, publish: func(cluster.Event) bool { return false }}
+	tracker := gapTracker{isLossConfirmed: func(clock.Time) bool { return false }, publish: func(cluster.Event) bool { return false }}
 	for _, start := range []clock.Time{10, 30, 50} {
 		tracker.setCause(cluster.Gap{Cause: cluster.CauseCameraStalled}, start, start)
 		tracker.closeGap(start + 5)
@@ -53,7 +53,7 @@ func TestNewWriterPublishesTheGapsInItsUnwrittenVideo(t *testing.T) {
 func TestLostConnectionIsPublishedOnceAfterItsComparisonWithThePeers(t *testing.T) {
 	var events []cluster.Event
 	isAsTimely := false
-	gaps := gapTracker{wasAsTimelyAsPeers: func(clock.Time) bool { return isAsTimely }, publish: func(event cluster.Event) bool {
+	gaps := gapTracker{isLossConfirmed: func(clock.Time) bool { return isAsTimely }, publish: func(event cluster.Event) bool {
 		events = append(events, event)
 		return true
 	}}

@@ -27,7 +27,7 @@ type gapObserver struct {
 // start begins the first gap, which lasts until the pipeline's first keyframe.
 func (o *gapObserver) start(camera *cluster.Camera) {
 	o.gaps.camera, o.gaps.publish, o.gaps.state.since = camera.ID, o.publishGap, o.assignment.startedAt
-	o.gaps.wasAsTimelyAsPeers = o.wasAsTimelyAsPeers
+	o.gaps.isLossConfirmed = o.isLossConfirmed
 	if len(camera.Epochs) == 0 && len(camera.Removals) == 0 {
 		o.gaps.state.since = camera.AdmittedAt
 	}
@@ -71,10 +71,10 @@ func (o *gapObserver) handleTick(now clock.Time) {
 	o.gaps.publishDueCause(now)
 }
 
-// wasAsTimelyAsPeers judges the loss of the frames after videoEnd. A stall has its symptom only after seconds, when the
-// peers may have recovered from the same outage.
-func (o *gapObserver) wasAsTimelyAsPeers(videoEnd clock.Time) bool {
-	return o.timelyAt.load() > videoEnd || o.peers.isAsTimelyAsPeers()
+// isLossConfirmed returns Gap.IsConfirmed for the loss of the frames after videoEnd. A stall has its symptom only after
+// seconds, when the peers may have recovered from the same outage.
+func (o *gapObserver) isLossConfirmed(videoEnd clock.Time) bool {
+	return o.timelyAt.load() > videoEnd || o.peers.isAsTimelyAsPeers() || o.reception.getState().isRefusedByCamera()
 }
 
 func (o *gapObserver) publishCause() { o.gaps.publishCause(o.env.Clock.Now()) }
@@ -97,14 +97,14 @@ func (o *gapObserver) describeOpenGap(now clock.Time) gapState {
 	isStalled := now.Sub(max(session.lastArrival, session.lastBackpressure)) >= session.getStallTimeout() ||
 		o.isLogStalled(session, now)
 	if gap.awaitsConfirmation() {
-		gap.IsConfirmed = o.wasAsTimelyAsPeers(gap.since)
+		gap.IsConfirmed = o.isLossConfirmed(gap.since)
 	}
 	if gap.Cause != "" || videoEnd == 0 || !isStalled || !o.backlog.hasCredit() ||
 		o.pauses.hasPausedSince(now.Add(-stallThreshold), now) {
 		return gap
 	}
 	const message = "the camera sends no new, complete frame"
-	stall := cluster.Gap{Cause: cluster.CauseCameraStalled, Message: message, IsConfirmed: o.wasAsTimelyAsPeers(videoEnd)}
+	stall := cluster.Gap{Cause: cluster.CauseCameraStalled, Message: message, IsConfirmed: o.isLossConfirmed(videoEnd)}
 	return gapState{Gap: stall, since: videoEnd}
 }
 

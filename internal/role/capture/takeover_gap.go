@@ -76,13 +76,14 @@ func (o *gapObserver) publishUnreadableSpoolFile(start clock.Time) {
 	}))
 }
 
-// hasInheritedOutage reports whether the former owner had lost the camera at the time of a planned move, and neither node
-// has had video since. It then has no session that could explain a refusal.
+// hasInheritedOutage reports whether the former owner had lost the camera at the time of the move, and neither node has
+// had video since. It then has no session that could explain a refusal.
 func (o *gapObserver) hasInheritedOutage(move cluster.Move) bool {
 	peer, lastArrival := o.follower.getState(), o.reception.getState().lastArrival
-	wasUnreachable := peer.gap.Cause == cluster.CauseCameraUnreachable && move.Time.Sub(peer.silentAt) < silenceThreshold &&
-		max(peer.watermark, lastArrival) < peer.silentAt
-	return o.assignment.isOwner() && move.Reason.IsPlanned() &&
+	wasSilent := move.Time.Sub(peer.silentAt) < silenceThreshold && max(peer.watermark, lastArrival) < peer.silentAt
+	wasUnreachable := peer.gap.Cause == cluster.CauseCameraUnreachable && (move.Reason.IsPlanned() || peer.gap.IsConfirmed) &&
+		(wasSilent || peer.isRefused && lastArrival == 0)
+	return o.assignment.isOwner() &&
 		(wasUnreachable || lastArrival == 0 && o.hasLogEndedBeforeMove(o.local.getState().acknowledgedUntil))
 }
 

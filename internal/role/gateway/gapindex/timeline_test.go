@@ -215,6 +215,13 @@ func TestFindGaps(t *testing.T) {
 				newNodeEvent("capture-0", 10, cluster.CauseCameraStalled),
 			},
 		}, []string{"1-2 camera_stalled", "7-8 capture_stalled", "10-13 capture_stalled"}},
+		"a reboot during which two new owners take the refusals for another node's session": {Facts{
+			Camera: slowOwner, Log: Log{Runs: []segment.Run{newRun(1, 1, 0, 10), newRun(2, 1, 18, 99)}},
+			Events: []Event{
+				newConfirmedEvent("capture-0", 10, cluster.CauseCameraUnreachable), newEvent(10, cluster.CauseCaptureFailover, toTime(18)),
+				newNodeEvent("capture-2", 11, cluster.CauseCaptureFailover), newNodeEvent("capture-1", 14, cluster.CauseDiscontinuity),
+			},
+		}, []string{"10-18 camera_unreachable"}},
 		"a stall shortly before its owner died": {Facts{
 			Camera: cluster.Camera{Epochs: []cluster.Epoch{
 				{Number: 1, Owner: "capture-0"}, {Number: 2, Owner: "capture-1", OpenedAt: toTime(12), MoveReason: cluster.MoveOwnerDead},
