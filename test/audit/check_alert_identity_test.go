@@ -67,20 +67,6 @@ func (a *audit) hasPartitionedStandby(cameraID string, during interval) bool {
 	})
 }
 
-// isMovedDuringUpgrade reports whether the camera moved from or to a node of the release, in a fault around an
-// intrusion that precedes the upgrade's end.
-func (a *audit) isMovedDuringUpgrade(cameraID string, intrusion interval) bool {
-	return intrusion.Start.Before(a.upgradeEnd) && a.hasFault(intrusion, func(fault faultRecord) bool {
-		assignments := a.listAssignments(cameraID, fault.interval)
-		isMoved, hasReleaseOwner := false, false
-		for _, assigned := range assignments {
-			isMoved = isMoved || assigned.Owner != assignments[0].Owner
-			hasReleaseOwner = hasReleaseOwner || assigned.Owner != "" && !a.isUpgradedBefore(assigned.Owner, fault.Start)
-		}
-		return isMoved && hasReleaseOwner
-	})
-}
-
 // isUpgradedBefore reports whether a rolling upgrade had replaced the named node before the given time.
 func (a *audit) isUpgradedBefore(name string, at time.Time) bool {
 	return slices.ContainsFunc(a.faults, func(fault faultRecord) bool {
@@ -112,7 +98,6 @@ func (a *audit) checkSecondAlerts(cameraID string, intrusion interval, alerts []
 	case !isLinked:
 		kind = "alert-not-linked"
 	case a.hasPartitionedStandby(cameraID, intrusion):
-	case a.isMovedDuringUpgrade(cameraID, intrusion): // A node of 62b128f does not hand over its alerts.
 	case !a.hasFault(intrusion, func(fault faultRecord) bool { return a.hasFailedOwner(fault, cameraID) }):
 		kind = "alert-duplicated"
 	case a.simulator.isCritical(cameraID) && len(alerts[1].SameAs) == 0 &&

@@ -3,8 +3,11 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 )
 
 // TestRollingUpgrade drains, stops and upgrades one node at a time, in seeded order.
@@ -39,8 +42,25 @@ func runUpgradeAudit(t *testing.T, planUpgrade func(*audit) []string) {
 			yieldFaults(yield, planUpgrade(a)...) {
 			a.upgradeEnd = time.Now()
 			a.hasReleaseNode.Store(false)
+			assert.NoError(t, waitUntil(10*time.Second, a.checkClusterVersion))
 			yieldFaults(yield, "wipe/record", "kill/pair")
 		}
 	})
 	a.finishLongAudit()
+}
+
+// checkClusterVersion fails unless the cluster has the version of its nodes.
+func (a *audit) checkClusterVersion() error {
+	var status struct {
+		ClusterVersion int `json:"cluster_version"`
+		Nodes          []struct {
+			FormatVersion int `json:"format_version"`
+		} `json:"nodes"`
+	}
+	if err := a.gateways[0].getJSON("status", &status); err != nil {
+		return err
+	} else if len(status.Nodes) == 0 || status.ClusterVersion == 0 || status.ClusterVersion != status.Nodes[0].FormatVersion {
+		return fmt.Errorf("the upgraded cluster has the versions %+v", status)
+	}
+	return nil
 }

@@ -20,7 +20,7 @@ const (
 	viewFileName    = "control-view"
 	viewLogFileName = "control-view-log"
 	// minLoggedViewBytes is the size from which a view is too dear to rewrite for each change.
-	minLoggedViewBytes = 1 << 20
+	minLoggedViewBytes = 32 << 10
 	// maxUnsavedUpdates bounds the memory behind a hung disk. Beyond it, the next save writes a snapshot.
 	maxUnsavedUpdates = 10_000
 )
