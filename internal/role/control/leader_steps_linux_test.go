@@ -6,8 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -101,7 +103,7 @@ func (b *stepBenchmark) runPhase(phase string, duration time.Duration) {
 		b.measureStep(phase+": planner", b.owners.runPlanner)
 		if tick%(maintenanceInterval/tickInterval) == 0 {
 			for _, step := range b.listMaintenanceSteps() {
-				b.measureStep(phase+": maintenance", step)
+				b.measureStep(phase+": "+getMethodName(step), step)
 			}
 			b.openEpochs()
 		}
@@ -272,4 +274,9 @@ func (b *stepBenchmark) measureViews() {
 	for _, name := range []string{"detect-1", "record-1", "capture-1"} {
 		measure(name+" fails", func() { changeNodes(func(node *cluster.Node) { node.DownSince = 1 }, name) })
 	}
+}
+
+func getMethodName(method func()) string {
+	name := runtime.FuncForPC(reflect.ValueOf(method).Pointer()).Name()
+	return strings.TrimSuffix(name[strings.LastIndex(name, ").")+2:], "-fm")
 }
