@@ -28,7 +28,7 @@ inside one cluster would be separate clusters in one process, at an estimated 5,
 | 7 | Every hub gateway follows every live stream, without storage or control, up to a rate. | `runLiveStream`. |
 | 8 | A checkpoint passes an event only once the hub has stored it. Two synchronizers only repeat events. | `importEvents`. |
 | 9 | A cursor resumes only in its own cluster. | A cell's cursors start with a hash of its root certificate. |
-| 10 | Only alert updates go from the hub to a cell's log, and merge by the ordinary rule. | `storeUpdates`. |
+| 10 | Only alert updates and users are copied from the hub to a cell. Updates merge by the ordinary rule. | `storeUpdates`, `storeUsers`. |
 | 11 | A list is complete, or names what it lacks. | `incomplete_cells`, `cellList`. |
 | 12 | The hub authenticates and audits each request, and the cell authorizes the forwarded role and sites. | `selectCell`, `serveForwardedCall`. |
 | 13 | No two clusters' times are compared without the offset, and none is rewritten. | `Event.GetLocalTime`, `offsetBounds`. |
@@ -55,6 +55,8 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 | Which gateway of a cell gets requests? | The one with the live stream, which is the only failure detector. Requests end with it. | A connection pool over all gateways waits for a timeout on each idle connection to a dead machine. |
 | How is the backlog read? | As a stream that the hub reads slowly. | Pages: a cursor does not advance past events from memory in every case, so a page could repeat forever. |
 | What is paced? | Only events that the live stream has not delivered. | Pacing all would cap a whole metro at 200 events a second. |
+| Which users does a cell get? | Those of the sites that it was the first to report, or that an admin has allowed. | Those of all sites that it reports: a stolen cell would report every site and get every station's password hashes. It can still claim a site that has users and no camera anywhere. |
+| How do audit entries resume? | A cell publishes a copy of a resumable type. | Making `audit` resumable would change every existing store and every feed's memory. |
 | Who authorizes live view? | The hub, from a copy of each camera's site that a heartbeat invalidates. | A call for each viewer adds a round trip and cannot end the view. |
 
 ## Known costs

@@ -32,12 +32,14 @@ type UserSpec struct {
 
 // User is a person or a service account.
 type User struct {
-	Name        string    `json:"name"`
-	Role        string    `json:"role"`
-	Sites       []string  `json:"sites" doc:"An empty list means every site."`
-	HasPassword bool      `json:"has_password"`
-	CreatedAt   time.Time `json:"created_at"`
-	ETag        string    `json:"etag" doc:"The value for If-Match."`
+	Name         string    `json:"name"`
+	Role         string    `json:"role"`
+	Sites        []string  `json:"sites" doc:"An empty list means every site."`
+	HasPassword  bool      `json:"has_password"`
+	ManagedByHub bool      `json:"managed_by_hub,omitempty" doc:"In a cell, the user is a copy of the hub's."`
+	PendingCells []string  `json:"pending_cells,omitempty" doc:"In a hub's reply to a change, the cells in which the user's former access lasts until their next contact."`
+	CreatedAt    time.Time `json:"created_at"`
+	ETag         string    `json:"etag" doc:"The value for If-Match."`
 }
 
 // Layout is a named list of cameras for the console's video wall.

@@ -15,7 +15,7 @@ type AuditEntry struct {
 	Path    string    `json:"path"`
 	Object  string    `json:"object,omitempty" doc:"The kind and name of what the call read or changed, such as user alice."`
 	Site    string    `json:"site,omitempty" doc:"The site of the camera, or of its recording, at that time."`
-	Cell    string    `json:"cell,omitempty" doc:"The cell to which a hub forwarded the request."`
+	Cell    string    `json:"cell,omitempty" doc:"At a hub, the cell that served the request. If the request was made there, gateway is CELL/NODE."`
 	Camera  string    `json:"camera,omitempty"`
 	Status  int       `json:"status" doc:"The HTTP status of the reply."`
 	Detail  string    `json:"detail,omitempty"`

@@ -19,6 +19,8 @@ type Cell struct {
 	Version       string     `json:"version,omitempty"`
 	Sites         []string   `json:"sites" doc:"The present and former sites of its cameras."`
 	CameraCount   int        `json:"camera_count"`
+	UserSites     []string   `json:"user_sites,omitempty" doc:"The sites whose users can sign in at the cell."`
+	UsersPending  bool       `json:"users_pending" doc:"The cell may lack a change of those users."`
 	Message       string     `json:"message,omitempty" doc:"Why this gateway does not reach it."`
 }
 
@@ -43,3 +45,6 @@ type CellResync struct {
 
 // CauseCellUnreachable is the CoverageGroup.Cause of the cameras whose cell a hub does not hear.
 const CauseCellUnreachable = "cell_unreachable"
+
+// PendingCellsHeader has User.PendingCells, separated by commas, in the reply to the deletion of a user.
+const PendingCellsHeader = "Faircam-Pending-Cells"

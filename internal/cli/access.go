@@ -52,6 +52,9 @@ func (c *userAddCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
+	if len(user.PendingCells) > 0 {
+		notePendingCells(ctx, s)
+	}
 	if !user.HasPassword {
 		printNote("%s has no password: set one with --password-stdin, or run `faircam token create NAME --user %[1]s`.",
 			user.Name)
@@ -115,6 +118,7 @@ func (c *userRemoveCommand) Run(ctx context.Context, s *Session) error {
 	if err := s.DeleteUser(ctx, c.Name); err != nil {
 		return err
 	}
+	notePendingCells(ctx, s)
 	return s.printResult(removal{c.Name}, "Deleted %s with its tokens and sessions.", c.Name)
 }
 

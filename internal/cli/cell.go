@@ -19,6 +19,7 @@ type CellCommand struct {
 	Token   cellTokenCommand  `cmd:"" help:"In a cell: print a token with which one hub can enroll it."`
 	Add     cellAddCommand    `cmd:"" help:"At the hub: enroll a cell."`
 	List    cellListCommand   `cmd:"" help:"At the hub: list the cells and the state of their links."`
+	Allow   cellAllowCommand  `cmd:"" help:"At the hub: let the users of a shared site sign in at a cell."`
 	Resync  cellResyncCommand `cmd:"" help:"At the hub: copy a cell's events again."`
 	Remove  cellRemoveCommand `cmd:"" help:"At the hub: forget a cell. Its alerts stay listed."`
 	Leave   cellLeaveCommand  `cmd:"" help:"In a cell: end its hub's access."`
@@ -71,6 +72,32 @@ func (cellListCommand) Run(ctx context.Context, s *Session) error {
 		}
 		return []any{cell.Name, cell.State, cell.CameraCount, cell.CompleteUntil, offset, cell.Version, cell.Message}
 	})
+}
+
+type cellAllowCommand struct {
+	CellArgument
+	Site string `arg:"" help:"A site of the cell's cameras."`
+}
+
+func (c *cellAllowCommand) Run(ctx context.Context, s *Session) error {
+	if err := s.Call(ctx, http.MethodPut, apiclient.BuildPath("cells", c.Name, "sites", c.Site), nil, nil, nil); err != nil {
+		return err
+	}
+	return s.printResult(map[string]string{"name": c.Name, "site": c.Site}, "Cell %s gets the users of %s.", c.Name, c.Site)
+}
+
+// notePendingCells follows a change of a user.
+func notePendingCells(ctx context.Context, s *Session) {
+	cells, _ := s.ListCells(ctx) // The change is complete without the note.
+	var names []string
+	for _, cell := range cells {
+		if cell.UsersPending {
+			names = append(names, cell.Name)
+		}
+	}
+	if len(names) > 0 {
+		printNote("These cells may keep users as they were until their next contact: %s.", strings.Join(names, ", "))
+	}
 }
 
 type cellResyncCommand struct {

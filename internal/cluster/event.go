@@ -16,10 +16,12 @@ const (
 	EventAlertUpdate EventType = "alert_update" // an operator's action; uses Data
 	EventSegment     EventType = "segment"      // an acknowledgement; not stored
 	EventGap         EventType = "gap"
-	EventHealth      EventType = "health"   // uses Data; not stored
-	EventAudit       EventType = "audit"    // uses Data; stored, but not on the feed
-	EventRefusal     EventType = "refusal"  // an event that an output refused; uses Data; stored, but not on the feed
-	EventAnalysis    EventType = "analysis" // a capture node's analysis progress; uses Data; not stored
+	EventHealth      EventType = "health"  // uses Data; not stored
+	EventAudit       EventType = "audit"   // uses Data; stored, but not on the feed
+	EventRefusal     EventType = "refusal" // an event that an output refused; uses Data; stored, but not on the feed
+	// EventCellAudit is a copy of an audit entry that a cell keeps for its hub. Only the hub's stream reads it.
+	EventCellAudit EventType = "cell_audit"
+	EventAnalysis  EventType = "analysis" // a capture node's analysis progress; uses Data; not stored
 )
 
 // IsStored reports whether events of this type are kept on record nodes.
@@ -29,7 +31,7 @@ func (t EventType) IsStored() bool {
 
 // IsResumable reports whether a feed cursor replays events of this type.
 func (t EventType) IsResumable() bool {
-	return t == EventAlert || t == EventAlertUpdate || t == EventGap
+	return t == EventAlert || t == EventAlertUpdate || t == EventGap || t == EventCellAudit
 }
 
 // Event is an immutable fact. Type, Camera and ID identify it, so storing it twice has no effect.

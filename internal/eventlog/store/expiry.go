@@ -23,6 +23,7 @@ const (
 
 var expiringTypes = []cluster.EventType{
 	cluster.EventAlert, cluster.EventAlertUpdate, cluster.EventGap, cluster.EventAudit, cluster.EventRefusal,
+	cluster.EventCellAudit,
 }
 
 // expiry is where the next pass continues. Only one goroutine uses it.

@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 )
 
 const (
@@ -41,6 +42,7 @@ const (
 type auditService struct {
 	directory   *cameraDirectory
 	eventReader *eventReader
+	hub         *hub.Service
 }
 
 func (s *auditService) addRoutes(routes *router) {
@@ -65,6 +67,7 @@ type listAuditInput struct {
 }
 
 func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*jsonReply[api.Page[api.AuditEntry]], error) {
+	incompleteCells := s.hub.ListIncompleteCells(call.principal.Grant)
 	query, err := s.eventReader.parseEventQuery(call, cluster.EventAudit, input.EventQuery)
 	if err != nil {
 		return nil, err
@@ -92,7 +95,9 @@ func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*
 	if err != nil {
 		return nil, err
 	}
-	return replyWith(api.Page[api.AuditEntry]{Items: entries, NextCursor: encodeEventCursor(call, next)})
+	return replyWith(api.Page[api.AuditEntry]{
+		Items: entries, NextCursor: encodeEventCursor(call, next), IncompleteCells: incompleteCells,
+	})
 }
 
 // namedCollections are the first parts of the paths whose second part is a name.
@@ -120,6 +125,7 @@ type auditor struct {
 	publisher   *eventpublisher.Publisher
 	recent      *lru.Cache[auditKey, clock.Time]
 	itemBudgets *lru.Cache[clientKey, *rate.Limiter]
+	isCell      bool
 }
 
 type auditKey struct {
@@ -130,7 +136,7 @@ type auditKey struct {
 func newAuditor(env *node.Env, publisher *eventpublisher.Publisher) *auditor {
 	recent, _ := lru.New[auditKey, clock.Time](recentAuditCount) // fails only for a size below 1
 	itemBudgets, _ := lru.New[clientKey, *rate.Limiter](recentAuditCount)
-	return &auditor{env: env, publisher: publisher, recent: recent, itemBudgets: itemBudgets}
+	return &auditor{env: env, publisher: publisher, recent: recent, itemBudgets: itemBudgets, isCell: env.Credentials.GetCellName() != ""}
 }
 
 // recordCall logs a change, a view or a refusal, before the first byte of its reply.
@@ -143,7 +149,7 @@ func (a *auditor) recordCall(call *request, status int) {
 	case isRefusal, isRead && succeeded && call.route.auditsView:
 		if !a.isRepeated(call, status) {
 			a.recordOtherSites(call, status)
-			a.publisher.Publish(a.buildEvent(call, status))
+			a.publisher.Publish(a.copyToHub(call, a.buildEvent(call, status)))
 		}
 	// a timeout may have taken effect
 	case !isRead && (succeeded || status >= http.StatusInternalServerError && !call.route.public):
@@ -157,7 +163,7 @@ func (a *auditor) recordChange(call *request, status int) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(call), auditStoreTimeout)
 	defer cancel()
 	a.recordOtherSites(call, status)
-	if a.publisher.Store(ctx, a.buildEvent(call, status)) == nil && !call.hasAuditedParts {
+	if a.publisher.Store(ctx, a.copyToHub(call, a.buildEvent(call, status))) == nil && !call.hasAuditedParts {
 		return nil
 	}
 	if err := a.publisher.Sync(); err != nil {
@@ -174,7 +180,7 @@ func (a *auditor) storeView(call *request) error {
 		ctx, cancel := context.WithTimeout(call, viewStoreTimeout)
 		defer cancel()
 		a.recordOtherSites(call, http.StatusOK)
-		if err := a.publisher.Store(ctx, a.buildEvent(call, http.StatusOK)); err != nil {
+		if err := a.publisher.Store(ctx, a.copyToHub(call, a.buildEvent(call, http.StatusOK))); err != nil {
 			return err
 		}
 		a.recent.Add(key, a.env.Clock.Now())
@@ -187,7 +193,7 @@ func (a *auditor) storeView(call *request) error {
 func (a *auditor) recordPart(call, cameraCall *request, status int) {
 	call.hasAuditedParts = true
 	a.recordOtherSites(cameraCall, status)
-	a.publisher.Publish(a.buildEvent(cameraCall, status))
+	a.publisher.Publish(a.copyToHub(call, a.buildEvent(cameraCall, status)))
 }
 
 // recordOtherSites logs a call for each further site whose video it touches, because an entry has one site.
@@ -196,9 +202,20 @@ func (a *auditor) recordOtherSites(call *request, status int) {
 		if call.camera.ID != "" && site != call.getSite() {
 			event := a.buildEvent(call, status)
 			event.Origin.Site, call.hasAuditedParts = site, true
-			a.publisher.Publish(event)
+			a.publisher.Publish(a.copyToHub(call, event))
 		}
 	}
+}
+
+// copyToHub returns entry, after publishing a copy for the hub if the call was made in a cell. The hub has its own entry
+// of a call that it has forwarded.
+func (a *auditor) copyToHub(call *request, entry cluster.Event) cluster.Event {
+	if a.isCell && !call.principal.IsForwarded() {
+		copied := entry
+		copied.Type = cluster.EventCellAudit
+		a.publisher.Publish(copied)
+	}
+	return entry
 }
 
 // allowItemEntry reports whether a download of one item gets its own entry. A client that reads every segment of

@@ -41,6 +41,11 @@ func (s *cellService) addRoutes(routes *router) {
 		})
 	addRoute(routes, declare("resync_cell", http.MethodPost, "/cells/{name}/resync", "Copy a cell's events again from a time"),
 		s.resyncCell)
+	addRoute(routes, declare("allow_cell_site", http.MethodPut, "/cells/{name}/sites/{site}",
+		"Let the users of a site that another cluster has too sign in at a cell"),
+		func(call *request, input *allowSiteInput) (*noContent, error) {
+			return nil, s.hub.AllowSite(call, input.Name, input.Site)
+		})
 	addRoute(routes, declare("create_cell_token", http.MethodPost, "/cell/token",
 		"In a cell, create the token with which one hub can enroll it"), s.createToken)
 	addRoute(routes, declare("revoke_hub", http.MethodDelete, "/cell/hub", "In a cell, end its hub's access"), s.revokeHub)
@@ -82,6 +87,11 @@ func (s *cellService) putCell(call *request, input *putCellInput) (*jsonReply[ap
 	defer cancel()
 	added, err := s.hub.WaitForContact(ctx, input.Name)
 	return &jsonReply[api.Cell]{Body: added}, err
+}
+
+type allowSiteInput struct {
+	CellPath
+	Site string `path:"site" maxLength:"200"`
 }
 
 type resyncCellInput struct {

@@ -44,6 +44,7 @@ var errorStatuses = []struct {
 	{auth.ErrNotFound, http.StatusNotFound},
 	{auth.ErrExceedsUser, http.StatusUnprocessableEntity},
 	{auth.ErrLimitReached, http.StatusConflict},
+	{auth.ErrManagedByHub, http.StatusConflict},
 	{auth.ErrLastAdmin, http.StatusConflict},
 	{controlclient.ErrPreconditionFailed, http.StatusPreconditionFailed},
 	{controlclient.ErrNotFound, http.StatusNotFound},

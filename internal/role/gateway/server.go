@@ -81,7 +81,7 @@ func (s *server) buildRouter() (err error) {
 	}
 	s.cameras = monitor.NewCameras(s.control, env.Clock, env.Client)
 	s.hub = hub.NewService(hub.Options{
-		Env: env, Control: s.control, Feed: s.feed, Publisher: s.publisher, BacklogRate: s.config.CellBacklogRate,
+		Env: env, Control: s.control, Feed: s.feed, Publisher: s.publisher, Auth: s.auth, BacklogRate: s.config.CellBacklogRate,
 	})
 	s.directory = &cameraDirectory{control: s.control, cameras: s.cameras, hub: s.hub, cellName: env.Credentials.GetCellName()}
 	s.view = &viewGuard{
@@ -127,7 +127,7 @@ func (s *server) buildAlerts() {
 	}
 	s.backgroundTasks = append(s.backgroundTasks, func(ctx context.Context) { s.eventFeed.phases.observeAlerts(ctx, s.feed) })
 	s.eventFeed.addRoutes(s.router)
-	(&auditService{directory: s.directory, eventReader: s.eventReader}).addRoutes(s.router)
+	(&auditService{directory: s.directory, eventReader: s.eventReader, hub: s.hub}).addRoutes(s.router)
 }
 
 // buildRecordings builds the services that read video.
@@ -178,7 +178,7 @@ func (s *server) buildAdministration() {
 	(&modelService{control: s.control, client: s.env.Client}).addRoutes(s.router)
 	(&accountService{
 		env: s.env, control: s.control, auth: s.auth, cookieName: s.auth.GetCookieName(), authorizer: s.authorizer,
-		view: s.view, directory: s.directory, lists: s.lists,
+		view: s.view, directory: s.directory, lists: s.lists, hub: s.hub,
 	}).addRoutes(s.router)
 	outputs := output.NewService(output.Options{
 		Environment: s.env.GetEventEnvironment(), Feed: s.feed, Events: s.events, Publisher: s.publisher,
@@ -212,7 +212,8 @@ func (s *server) buildCells() error {
 		return err
 	}
 	routes.ownCell = cell.NewService(cell.Options{
-		Env: s.env, Control: s.control, Feed: s.feed, Publisher: s.publisher, Address: address, ListCameras: s.cameras.List,
+		Env: s.env, Control: s.control, Feed: s.feed, Publisher: s.publisher, Auth: s.auth, Address: address,
+		ListCameras:  s.cameras.List,
 		ListProblems: func() []api.Health { return s.monitor.GetStatus().Problems }, GetOrigin: s.directory.getEventOrigin,
 		GetCoverage: func() api.Coverage { return s.cameras.GetCoverage(auth.Grant{}.HasSite) },
 		ServeAPI:    s.router.serveForwardedCall,

@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 )
 
 // accountService serves sessions, users, tokens and saved layouts.
@@ -22,6 +23,7 @@ type accountService struct {
 	view       *viewGuard
 	directory  *cameraDirectory
 	lists      *listLimiter
+	hub        *hub.Service
 }
 
 func (s *accountService) addRoutes(routes *router) {
@@ -108,6 +110,7 @@ func (s *accountService) changePassword(call *request, input *changePasswordInpu
 	if errors.Is(err, auth.ErrUnauthenticated) {
 		return nil, newFieldProblem("body.current_password", nil, "it is wrong: enter the current password")
 	}
+	s.hub.SendUsers(call, principal.Sites)
 	if err == nil && call.principal.GetTokenID() == "" {
 		s.setSessionCookie(call, s.auth.CreateSession(principal))
 	}

@@ -92,13 +92,16 @@ func (s *accountService) putUser(call *request, input *putUserInput) (*taggedRep
 		call.auditDetail += ", password changed"
 	}
 	var user auth.User
-	if err := s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) (err error) {
+	formerSites, err := s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) (err error) {
 		user, err = s.auth.PutUser(call, change, grant, password)
 		return err
-	}); err != nil {
+	})
+	if err != nil {
 		return nil, err
 	}
-	return s.replyWithUser(user)
+	reply, err := s.replyWithUser(user)
+	reply.Body.PendingCells = s.hub.SendUsers(call, slices.Concat(formerSites, user.Sites))
+	return reply, err
 }
 
 type deleteUserInput struct {
@@ -109,29 +112,33 @@ type deleteUserInput struct {
 func (s *accountService) deleteUser(call *request, input *deleteUserInput) (*noContent, error) {
 	name := normalizeUserName(input.Name)
 	call.auditDetail = "user " + name
-	return nil, s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) error {
+	formerSites, err := s.changeUser(call, name, input.Preconditions, func(change auth.UserChange) error {
 		return s.auth.DeleteUser(call, change)
 	})
+	if pendingCells := s.hub.SendUsers(call, formerSites); len(pendingCells) > 0 {
+		call.writer.Header().Set(api.PendingCellsHeader, strings.Join(pendingCells, ","))
+	}
+	return nil, err
 }
 
 // changeUser calls apply on a current view. After a concurrent write, it evaluates the preconditions again.
 func (s *accountService) changeUser(call *request, name string, preconditions Preconditions,
-	apply func(auth.UserChange) error) error {
+	apply func(auth.UserChange) error) (formerSites []string, _ error) {
 	isNew := false
 	change := auth.UserChange{Caller: call.principal, Name: name, Check: func(current auth.User) error {
-		isNew = current.ID == ""
+		isNew, formerSites = current.ID == "", current.Sites
 		return preconditions.checkETag(fmt.Sprintf("user %q", name), s.computeUserETag(current))
 	}}
 	for {
 		if err := s.control.SyncView(call); err != nil {
-			return err
+			return nil, err
 		}
 		switch err := apply(change); {
 		case errors.Is(err, controlclient.ErrConflict):
 		case isNew:
-			return err
+			return nil, err
 		default:
-			return confirmRevocation(call, s.control, err)
+			return formerSites, confirmRevocation(call, s.control, err)
 		}
 	}
 }
@@ -179,6 +186,6 @@ func formatSites(grant auth.Grant) []string { return append([]string{}, grant.Si
 func (s *accountService) convertUser(user auth.User) api.User {
 	return api.User{
 		Name: user.Name, Role: string(user.Role), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "",
-		CreatedAt: user.CreatedAt, ETag: s.computeUserETag(user),
+		CreatedAt: user.CreatedAt, ETag: s.computeUserETag(user), ManagedByHub: user.IsManagedByHub,
 	}
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -20,6 +21,8 @@ type User struct {
 	PasswordHash string
 	PasswordID   string
 	CreatedAt    time.Time
+	// IsManagedByHub marks a cell's copy of a user of its hub.
+	IsManagedByHub bool `json:",omitempty"`
 }
 
 // GetUser returns the user with the given name.
@@ -46,7 +49,7 @@ type UserChange struct {
 // password sign-in. Changing the password ends the user's sessions.
 func (s *Service) PutUser(ctx context.Context, change UserChange, grant Grant, password *string) (User, error) {
 	previous, revision, found := loadDocument[User](s.documents, userKind, change.Name)
-	if err := change.Check(previous); err != nil {
+	if err := cmp.Or(previous.checkEditable(), change.Check(previous)); err != nil {
 		return User{}, err
 	}
 	user := previous
@@ -81,7 +84,7 @@ func (s *Service) guardUserChange(change UserChange, before, after User) ([]Vers
 func (s *Service) ChangePassword(ctx context.Context, attempt Login, newPassword string) (Principal, error) {
 	user, revision, _ := loadDocument[User](s.documents, userKind, attempt.User)
 	principal, err := s.AuthenticatePassword(ctx, attempt)
-	if err != nil {
+	if err = cmp.Or(err, user.checkEditable()); err != nil {
 		return Principal{}, err
 	}
 	if err := s.setPassword(ctx, &user, newPassword); err != nil {

@@ -2,6 +2,9 @@ package federation
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -25,4 +28,15 @@ func StoreDocument(ctx context.Context, control *controlclient.Client, kind, key
 	}
 	document, err := control.PutDocument(ctx, kind, key, data, expectedRevision, guards...)
 	return document.Revision, err
+}
+
+// DigestDocuments returns a text that changes with every document of kinds.
+func DigestDocuments(control *controlclient.Client, kinds ...string) string {
+	digest := sha256.New()
+	for _, kind := range kinds {
+		for _, document := range control.ListDocuments(kind) {
+			_, _ = fmt.Fprintln(digest, kind, document.Key, document.Revision)
+		}
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:16])
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// maxEventSize bounds an encoded event. The health event of a site's cameras is the largest.
+// maxEventSize bounds an encoded event. The health event of a site's cameras, or a batch's audit entry, is the largest.
 const maxEventSize = 256 << 10
 
 // maxStoredEventSize covers an update with a note of 2,000 escaped characters.
@@ -39,8 +39,8 @@ func ImportEvent(received cluster.Event, cellName string, clockOffset time.Durat
 	}
 	var err error
 	maxSize := maxStoredEventSize
-	switch isOfCameras := event.Type == cluster.EventHealth && event.Camera == ""; {
-	case !isOfCameras && !IsCameraOf(cellName, event.Camera):
+	switch mayLackCamera := event.Type == cluster.EventHealth || event.Type == cluster.EventCellAudit; {
+	case (event.Camera != "" || !mayLackCamera) && !IsCameraOf(cellName, event.Camera):
 		err = fmt.Errorf("the IDs of the cell's cameras start with %q", cellName+".")
 	case !eventIDPattern.MatchString(event.ID) || event.Time <= 0 || event.Origin == nil:
 		err = errors.New("its ID, time or origin is invalid")
@@ -53,6 +53,9 @@ func ImportEvent(received cluster.Event, cellName string, clockOffset time.Durat
 	case event.Type == cluster.EventHealth:
 		event.Data, err = importHealth(received.Data, cellName)
 		maxSize = maxEventSize
+	case event.Type == cluster.EventCellAudit:
+		event.Type, event.ID, maxSize = cluster.EventAudit, cellName+"."+event.ID, maxEventSize
+		event.Data, err = importAuditEntry(received.Data, &event, cellName)
 	default:
 		err = errors.New("clusters do not exchange such events")
 	}
@@ -102,4 +105,15 @@ func importHealth(data []byte, cellName string) ([]byte, error) {
 	}
 	health.Cell = cellName
 	return json.Marshal(health)
+}
+
+// importAuditEntry marks the entry as the cell's own statement, so that it cannot pass for one of the hub.
+func importAuditEntry(data []byte, event *cluster.Event, cellName string) ([]byte, error) {
+	var entry api.AuditEntry
+	if err := json.Unmarshal(data, &entry); err != nil {
+		return nil, err
+	}
+	entry.ID, entry.Time, entry.Camera = event.ID, event.Time.Std(), event.Camera
+	entry.Cell, entry.Gateway = cellName, cellName+"/"+entry.Gateway
+	return json.Marshal(entry)
 }

@@ -27,6 +27,7 @@ const (
 	EnrollPath  = "/federation/v1/enroll"  // Enrollment to EnrollmentResult, with a token's secret
 	SummaryPath = "/federation/v1/summary" // SummaryRequest to Summary
 	FollowPath  = "/federation/v1/follow"  // FollowRequest to a stream of Batch
+	UsersPath   = "/federation/v1/users"   // UserSet to nothing, once it is applied
 	UpdatePath  = "/federation/v1/update"  // Batch of alert updates to nothing, once they are stored
 )
 
@@ -66,13 +67,15 @@ type SummaryRequest struct {
 
 // Summary is the state of a cell.
 type Summary struct {
-	// Version changes when the cameras, the set of problems or the coverage do.
+	// Version changes when the cameras, the set of problems, the coverage or the users do.
 	Version   string       `cbor:"Version"`
 	Release   string       `cbor:"Release"`
 	Addresses []string     `cbor:"Addresses"`
 	Problems  []api.Health `cbor:"Problems,omitempty"`
 	// Coverage is an api.Coverage in JSON, which has only values that the hub can encode again.
 	Coverage []byte `cbor:"Coverage,omitempty"`
+	// UsersDigest is that of the last UserSet, or empty if the cell's users have changed since.
+	UsersDigest string `cbor:"UsersDigest,omitempty"`
 	// TimeZones has those of the sites, by site.
 	TimeZones map[string]string `cbor:"TimeZones,omitempty"`
 	// Cameras is omitted if DirectoryVersion is the requested one.
@@ -92,13 +95,24 @@ type Camera struct {
 	SiteSince clock.Time `cbor:"6,keyasint,omitempty"`
 }
 
+// UserSet has the hub's users who may sign in at a cell.
+type UserSet struct {
+	// Revision is that of the hub's view. A cell ignores an earlier one, which could undo a revocation.
+	Revision int64 `cbor:"Revision"`
+	// Users is a list of auth.User, in the JSON in which both clusters store them.
+	Users []byte `cbor:"Users"`
+}
+
+// GetDigest identifies the users.
+func (s UserSet) GetDigest() string { return hex.EncodeToString(HashSecret(string(s.Users))[:16]) }
+
 // FollowRequest opens a stream of the cell's own alerts, updates and gaps.
 type FollowRequest struct {
 	// Cursor is that of an earlier Batch. Without one, the durable stream starts at the cell's time Since, and the live
 	// stream with the alerts that are not stale yet.
 	Cursor string     `cbor:"Cursor,omitempty"`
 	Since  clock.Time `cbor:"Since,omitempty"`
-	// IsLive sends new events before older ones, and adds the health events of cameras.
+	// IsLive sends new events before older ones, and the health events of cameras instead of audit entries.
 	IsLive bool `cbor:"IsLive,omitempty"`
 }
 

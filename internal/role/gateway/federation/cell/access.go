@@ -33,6 +33,11 @@ type hubAccess struct {
 	TokenHash      []byte     `cbor:"TokenHash,omitempty"`
 	TokenCreatedAt clock.Time `cbor:"TokenCreatedAt,omitempty"`
 	IsTokenUsed    bool       `cbor:"IsTokenUsed,omitempty"`
+	// UsersRevision is that of the latest federation.UserSet. Once that is applied, UsersDigest is its digest, and
+	// StoredUsersDigest that of the documents which resulted.
+	UsersRevision     int64  `cbor:"UsersRevision,omitempty"`
+	UsersDigest       string `cbor:"UsersDigest,omitempty"`
+	StoredUsersDigest string `cbor:"StoredUsersDigest,omitempty"`
 }
 
 // enrolledHub is the access of one secret.
@@ -79,12 +84,15 @@ func (s *Service) CreateToken(ctx context.Context) (api.CellToken, error) {
 	}, err
 }
 
-// RevokeHub ends the access of the enrolled hub, and invalidates the latest token.
+// RevokeHub ends the access of the enrolled hub, and of its users, and invalidates the latest token.
 func (s *Service) RevokeHub(ctx context.Context) error {
-	return s.changeAccess(ctx, func(access *hubAccess) error {
+	if err := s.changeAccess(ctx, func(access *hubAccess) error {
 		*access = hubAccess{}
 		return nil
-	})
+	}); err != nil {
+		return err
+	}
+	return s.options.Auth.ReplaceManagedUsers(ctx, nil)
 }
 
 // serveEnrollment accepts a used token only with the secret that it has enrolled, which repeats a lost reply.
@@ -110,6 +118,7 @@ func (s *Service) serveEnrollment(writer http.ResponseWriter, request *http.Requ
 				"hub: to move it to this one, run `faircam cell token` there", s.name)
 		}
 		access.SecretHash, access.IsTokenUsed, result.Since = enrollment.SecretHash, true, access.TokenCreatedAt
+		access.UsersRevision = 0 // The revisions of two hubs are unrelated.
 		return nil
 	}); err != nil {
 		return err

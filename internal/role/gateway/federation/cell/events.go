@@ -25,6 +25,8 @@ func (s *Service) subscribe(follow federation.FollowRequest) (*feed.Subscription
 	}
 	if follow.IsLive {
 		filter.Types, follow.Since = append(filter.Types, cluster.EventHealth), s.env.Clock.Now().Add(-api.StaleAge)
+	} else {
+		filter.Types = append(filter.Types, cluster.EventCellAudit)
 	}
 	cursor, isOwn := strings.CutPrefix(follow.Cursor, s.cursorPrefix)
 	if follow.Cursor == "" {

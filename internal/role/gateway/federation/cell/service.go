@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
@@ -38,6 +39,7 @@ type Options struct {
 	Control   *controlclient.Client
 	Feed      *feed.Feed
 	Publisher *publisher.Publisher
+	Auth      *auth.Service
 	// Address is where a hub reaches the Service.
 	Address string
 	// ListCameras returns the view's cameras, ordered by ID.
@@ -88,6 +90,7 @@ func NewService(options Options) *Service {
 		"POST " + federation.SummaryPath: s.requireHub(s.serveSummary),
 		"POST " + federation.FollowPath:  s.requireHub(s.serveEvents),
 		"POST " + federation.UpdatePath:  s.requireHub(s.storeUpdates),
+		"POST " + federation.UsersPath:   s.requireHub(s.storeUsers),
 		api.BasePath + "/":               s.requireHub(s.serveForwardedCall),
 	} {
 		s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {

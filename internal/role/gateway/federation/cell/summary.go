@@ -16,12 +16,13 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
-// directory is the cell's cameras at one revision of the view.
+// directory is the cell's cameras, sites and users at one revision of the view.
 type directory struct {
-	revision  int64
-	version   string
-	cameras   []federation.Camera
-	timeZones map[string]string
+	revision    int64
+	version     string
+	cameras     []federation.Camera
+	timeZones   map[string]string
+	usersDigest string
 }
 
 // coverage is the latest result of Options.GetCoverage, which is kept off the path of events.
@@ -79,7 +80,7 @@ func (s *Service) getDirectory() directory {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if revision := s.control.GetRevision(); revision != s.directory.revision {
-		s.directory = directory{revision: revision, timeZones: map[string]string{}}
+		s.directory = directory{revision: revision, timeZones: map[string]string{}, usersDigest: s.computeUsersDigest()}
 		for _, document := range s.control.ListDocuments(controlclient.SiteTimeZoneKind) {
 			s.directory.timeZones[document.Key] = string(document.Value)
 		}
@@ -108,9 +109,10 @@ func (s *Service) buildSummary() federation.Summary {
 	cameras, covered := s.getDirectory(), s.getCoverage()
 	summary := federation.Summary{
 		DirectoryVersion: cameras.version, Cameras: cameras.cameras, TimeZones: cameras.timeZones, Coverage: covered.encoded,
-		Problems: slices.DeleteFunc(slices.Clone(s.options.ListProblems()), func(problem api.Health) bool { return problem.Notice }),
+		UsersDigest: cameras.usersDigest,
+		Problems:    slices.DeleteFunc(slices.Clone(s.options.ListProblems()), func(problem api.Health) bool { return problem.Notice }),
 	}
-	text := fmt.Sprint(cameras.version, covered.version, cameras.timeZones)
+	text := fmt.Sprint(cameras.version, covered.version, cameras.usersDigest, cameras.timeZones)
 	for _, problem := range summary.Problems {
 		text += fmt.Sprintf(" %q %q", problem.Kind, problem.Node)
 	}

@@ -5,7 +5,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/faircam/faircam/internal/api"
-	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
 // metrics counts the cells' events by what became of them.
@@ -28,8 +27,9 @@ func (s *Service) registerMetrics() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "faircam_hub_cells", Help: "Enrolled cells.", ConstLabels: prometheus.Labels{"state": state},
 		}, func() (count float64) {
-			for _, cell := range s.ListCells(auth.Grant{}) {
-				if cell.State == state {
+			peers := s.peers.listCurrent()
+			for _, cell := range s.listLinks() {
+				if cell.describe(peers).State == state {
 					count++
 				}
 			}

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -82,6 +83,9 @@ func (s *Service) AddCell(ctx context.Context, token federation.Token, mayReplac
 		return err
 	}
 	if !isSameCell {
+		if err := s.control.DeleteDocument(ctx, siteGrantKind, name, controlclient.AnyRevision); err != nil {
+			return err
+		}
 		stored = definition{
 			RootCertificate: token.RootCertificate, EvidenceKey: result.EvidenceKey, SyncID: rand.Text(),
 			ImportSince: result.Since, ExportSince: startTime,
@@ -153,9 +157,11 @@ func (s *Service) RemoveCell(ctx context.Context, name string) error {
 	} else if revision == 0 {
 		return NewUnknownCellProblem(name)
 	}
+	s.withdrawUsers(ctx, name)
 	defer s.updateLinks()
 	if err := s.control.DeleteDocument(ctx, controlclient.CellKind, name, revision); err != nil {
 		return err
 	}
-	return s.control.DeleteDocument(ctx, checkpointKind, name, controlclient.AnyRevision)
+	return cmp.Or(s.control.DeleteDocument(ctx, siteGrantKind, name, controlclient.AnyRevision),
+		s.control.DeleteDocument(ctx, checkpointKind, name, controlclient.AnyRevision))
 }

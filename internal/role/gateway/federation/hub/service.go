@@ -25,6 +25,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
+	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
@@ -41,6 +42,7 @@ type Options struct {
 	Control   *controlclient.Client
 	Feed      *feed.Feed
 	Publisher *publisher.Publisher
+	Auth      *auth.Service
 	// BacklogRate bounds the events a second, of all cells together, that the live streams have not delivered.
 	BacklogRate float64
 }
@@ -51,6 +53,7 @@ type Service struct {
 	control   *controlclient.Client
 	feed      *feed.Feed
 	publisher *publisher.Publisher
+	auth      *auth.Service
 	metrics   metrics
 	// backlogLimiter serves its callers in turn, and each cell waits for one event at a time.
 	backlogLimiter *rate.Limiter
@@ -60,6 +63,9 @@ type Service struct {
 	lifetime context.Context
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
+
+	userMutex sync.Mutex
+	users     userIndex
 
 	// updateMutex serializes the replacements of links, and the end of lifetime.
 	updateMutex sync.Mutex
@@ -78,7 +84,7 @@ type linkSet struct {
 // NewService returns a service that has a link to each cell in the view. The caller must call Run.
 func NewService(options Options) *Service {
 	s := &Service{
-		env: options.Env, control: options.Control, feed: options.Feed, publisher: options.Publisher,
+		env: options.Env, control: options.Control, feed: options.Feed, publisher: options.Publisher, auth: options.Auth,
 		backlogLimiter: rate.NewLimiter(rate.Limit(options.BacklogRate), 1),
 		replaySlots:    semaphore.NewWeighted(maxConcurrentReplays),
 	}

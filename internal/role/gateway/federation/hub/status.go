@@ -63,9 +63,9 @@ func (s *Service) ListCells(grant auth.Grant) []api.Cell {
 	for _, cell := range s.listLinks() {
 		if cell.isVisibleTo(grant) {
 			described := cell.describe(peers)
-			described.Sites = slices.DeleteFunc(described.Sites, func(site string) bool {
-				return !grant.HasSite(site)
-			})
+			isHidden := func(site string) bool { return !grant.HasSite(site) }
+			described.Sites, described.UsersPending = slices.DeleteFunc(described.Sites, isHidden), cell.hasPendingUsers()
+			described.UserSites = slices.DeleteFunc(slices.Clone(s.getUserIndex().sites[cell.name]), isHidden)
 			cells = append(cells, described)
 		}
 	}

@@ -25,10 +25,10 @@ const (
 
 // cellSummary is the valid part of a cell's latest federation.Summary, or else what its checkpoint has. It is immutable.
 type cellSummary struct {
-	version, directoryVersion, release string
-	addresses                          []string
-	problems                           []api.Health
-	cameras                            map[string]federation.Camera // by ID
+	version, directoryVersion, usersDigest, release string
+	addresses                                       []string
+	problems                                        []api.Health
+	cameras                                         map[string]federation.Camera // by ID
 	// coverage is nil while it is unknown.
 	coverage  *api.Coverage
 	timeZones map[string]string // by site
@@ -48,7 +48,11 @@ func (l *link) runSummaryPolls() {
 		case <-time.After(summaryInterval/2 + rand.N(summaryInterval)):
 		case <-l.lifetime.Done():
 		}
-		_ = l.fetchSummary(l.lifetime) // The live stream reports a failure of the link.
+		// The live stream reports a failure of the link, and the next poll repeats the rest.
+		if l.fetchSummary(l.lifetime) == nil && l.checkContact().IsSynchronizing {
+			_ = l.claimSites(l.lifetime)
+			_ = l.sendUsers(l.lifetime)
+		}
 	}
 }
 
@@ -76,7 +80,7 @@ func limitText(text string, maxLength int) string { return fmt.Sprintf("%.*s", m
 
 func convertSummary(cellName string, received federation.Summary, summary cellSummary) *cellSummary {
 	summary.version, summary.release = limitText(received.Version, 64), limitText(received.Release, 64)
-	summary.addresses, summary.problems = nil, nil
+	summary.addresses, summary.problems, summary.usersDigest = nil, nil, limitText(received.UsersDigest, 64)
 	for _, address := range received.Addresses[:min(len(received.Addresses), federation.MaxAddressCount)] {
 		summary.addresses = append(summary.addresses, limitText(address, 300))
 	}
