@@ -41,8 +41,9 @@ type CameraCounts struct {
 	Total     int `json:"total"`
 	Recording int `json:"recording"`
 	// Analyzable cameras have a substream, and Analyzed ones also have a healthy analysis lane.
-	Analyzable int `json:"analyzable"`
-	Analyzed   int `json:"analyzed"`
+	Analyzable  int `json:"analyzable"`
+	Analyzed    int `json:"analyzed"`
+	Unreachable int `json:"unreachable,omitempty" doc:"Cameras of cells that the hub does not hear, of which it is unknown whether they are recorded."`
 }
 
 // Storage sums the record nodes.

@@ -46,6 +46,14 @@ func (c *StatusCommand) Run(ctx context.Context, s *Session) error {
 	return err
 }
 
+func describeRecording(cameras api.CameraCounts) string {
+	text := fmt.Sprintf("%d of %d cameras", cameras.Recording, cameras.Total)
+	if cameras.Unreachable > 0 {
+		text += fmt.Sprintf(" (unknown for %d in unreachable cells)", cameras.Unreachable)
+	}
+	return text
+}
+
 func buildStatusRows(status api.Status) [][]any {
 	health, cameras, storage := "DEGRADED", status.Cameras, status.Storage
 	if status.Healthy {
@@ -70,7 +78,7 @@ func buildStatusRows(status api.Status) [][]any {
 	if status.ControlLeader == "" {
 		return [][]any{
 			{"Cluster", health + ", control leader NONE"},
-			{"Recording", fmt.Sprintf("%d of %d cameras; lag unknown", cameras.Recording, cameras.Total)},
+			{"Recording", fmt.Sprintf("%s; lag unknown", describeRecording(cameras))},
 			{"Analysis", fmt.Sprintf("%d of %d cameras; frame age unknown", cameras.Analyzed, cameras.Analyzable)},
 			{"Storage", "unknown"}, {"Retention", retention}, {"Repair", "unknown"},
 		}
@@ -78,7 +86,7 @@ func buildStatusRows(status api.Status) [][]any {
 	return [][]any{
 		{"Cluster", health + ", control leader " + status.ControlLeader}, {"Version", describeClusterVersion(status)},
 		{
-			"Recording", fmt.Sprintf("%d of %d cameras, %.0f Mbit/s, worst lag %.0f ms", cameras.Recording, cameras.Total,
+			"Recording", fmt.Sprintf("%s, %.0f Mbit/s, worst lag %.0f ms", describeRecording(cameras),
 				status.IngestMbps, status.MaxRecordingLagMS),
 		},
 		{

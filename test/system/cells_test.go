@@ -125,6 +125,9 @@ func TestUpStartsAHubWithCells(t *testing.T) {
 	})
 	require.Equal(t, "cell-1", clitest.RunJSON[api.Camera](admin, "camera", "show", "cell-1.cam-001").Cell)
 	require.Len(t, clitest.RunJSON[[]api.Camera](admin, "camera", "list"), 2)
+	clitest.WaitUntil(t, "the hub's status has the cells' load", func() bool {
+		return clitest.RunJSON[api.Status](admin, "status").IngestMbps > 0
+	})
 	admin.Run("export", "cell-1.cam-001", "--start", "1m", "--output", "export.mp4")
 	require.Contains(t, admin.RunFailing("verify", "export.mp4"), "--cell NAME")
 	admin.Run("verify", "export.mp4", "--cell", "cell-1")

@@ -11,5 +11,6 @@ const (
 // NewCellPrefixError refuses a cell and a camera of the hub whose IDs could not be told apart.
 func NewCellPrefixError(cellName, cameraID string) *Error {
 	return ErrConflict.WithMessage("camera %q of the hub and cell %q exclude each other, because every ID that starts with "+
-		"%q belongs to that cell: use another ID or another name", cameraID, cellName, cellName+".")
+		"%q belongs to that cell: use another ID or another name. A removed camera counts until its video has "+
+		"expired: see `faircam camera list --removed`", cameraID, cellName, cellName+".")
 }

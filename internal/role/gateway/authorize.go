@@ -206,18 +206,21 @@ func (a *authorizer) findFilterCameras(call *request) ([]string, error) {
 	return cameraIDs, nil
 }
 
-// isFormerCamera reports whether id has audit entries in the caller's sites, which outlive a removed camera.
-// For a camera of a cell, it looks for alerts.
+// isFormerCamera reports whether id has audit entries in the caller's sites, which outlive a removed camera, or alerts,
+// which outlive a removed cell.
 func (a *authorizer) isFormerCamera(call *request, id string) (bool, error) {
-	options := eventlog.ListOptions{Type: cluster.EventAudit, Cameras: []string{id}, Limit: 1}
-	if a.hub.FindCell(id) != "" {
-		options.Type = cluster.EventAlert
-	}
+	options := eventlog.ListOptions{Cameras: []string{id}, Limit: 1}
 	if !call.principal.HasAllSites() {
 		options.Labels = append(options.Labels, makeLabels(eventlog.SiteField, call.principal.Sites...))
 	}
-	page, err := a.events.List(call, options)
-	return len(page.Events) > 0 && call.principal.HasSite(a.directory.getEventSite(&page.Events[0])), err
+	for _, options.Type = range []cluster.EventType{cluster.EventAudit, cluster.EventAlert} {
+		if page, err := a.events.List(call, options); err != nil {
+			return false, err
+		} else if len(page.Events) > 0 && call.principal.HasSite(a.directory.getEventSite(&page.Events[0])) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // splitCall returns a call for each camera, after checking that the caller has its site.

@@ -42,8 +42,10 @@ func (d *cameraDirectory) getCamera(id string) (cluster.Camera, bool) {
 
 // checkCameraID refuses, in a cell, an ID by which its hub could not find it.
 func (d *cameraDirectory) checkCameraID(id string) error {
-	if d.cellName == "" || cluster.GetCellPrefix(id) == d.cellName {
+	if d.cellName == "" || cluster.GetCellPrefix(id) == d.cellName && id != d.cellName+"." {
 		return nil
+	} else if id == d.cellName+"." {
+		return newFieldProblem("path.id", id, "it has only the cell's name: add the camera's after the dot")
 	}
 	return newFieldProblem("path.id", id, fmt.Sprintf("every ID in cell %q starts with its name: use %q", d.cellName,
 		d.cellName+"."+id))

@@ -63,7 +63,7 @@ func TestHubListsAreCompleteOrNameWhatTheyLack(t *testing.T) {
 	coverage, err = central.client.GetCoverage(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"north-b"}, coverage.UnreachableCells)
-	require.Equal(t, len(all), coverage.Cameras.Total)
+	require.Equal(t, []int{len(all), 2}, []int{coverage.Cameras.Total, coverage.Cameras.Unreachable})
 	require.True(t, slices.ContainsFunc(coverage.Groups, func(group api.CoverageGroup) bool {
 		return group.Cause == api.CauseCellUnreachable && slices.Equal(group.Cameras, []string{"north-b.south"})
 	}))

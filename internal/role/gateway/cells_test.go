@@ -45,6 +45,8 @@ func TestAlertsAndUpdatesOfACutReachBothSides(t *testing.T) {
 	central.waitForCell("north", api.CellConnected)
 	require.NotContains(t, central.get("/alerts").body, "incomplete_cells")
 	require.Equal(t, http.StatusNotFound, central.get("/alerts?camera=north.mistyped").status)
+	require.Equal(t, http.StatusNoContent, central.send(getAdminToken(), http.MethodDelete, "/cells/north", "").status)
+	require.Contains(t, central.get("/alerts?camera=north.east").body, backlog)
 }
 
 func TestRestartedHubImportsWhatItMissed(t *testing.T) {

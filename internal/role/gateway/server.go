@@ -202,7 +202,7 @@ func (s *server) buildAnnouncer() {
 func (s *server) buildCells() error {
 	routes := &cellService{control: s.control, hub: s.hub}
 	routes.addRoutes(s.router)
-	s.monitor.SetCellProblemSource(s.hub.ListProblems)
+	s.monitor.SetCells(s.hub)
 	s.backgroundTasks = append(s.backgroundTasks, s.hub.Run)
 	if s.directory.cellName == "" {
 		return nil
@@ -213,8 +213,8 @@ func (s *server) buildCells() error {
 	}
 	routes.ownCell = cell.NewService(cell.Options{
 		Env: s.env, Control: s.control, Feed: s.feed, Publisher: s.publisher, Auth: s.auth, Address: address,
-		ListCameras:  s.cameras.List,
-		ListProblems: func() []api.Health { return s.monitor.GetStatus().Problems }, GetOrigin: s.directory.getEventOrigin,
+		ListCameras: s.cameras.List,
+		GetStatus:   s.monitor.GetStatus, GetOrigin: s.directory.getEventOrigin,
 		GetCoverage: func() api.Coverage { return s.cameras.GetCoverage(auth.Grant{}.HasSite) },
 		ServeAPI:    s.router.serveForwardedCall,
 		WriteError:  func(writer http.ResponseWriter, err error) { writeProblem(writer, convertError(err)) },

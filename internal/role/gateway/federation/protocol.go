@@ -74,6 +74,8 @@ type Summary struct {
 	Problems  []api.Health `cbor:"Problems,omitempty"`
 	// Coverage is an api.Coverage in JSON, which has only values that the hub can encode again.
 	Coverage []byte `cbor:"Coverage,omitempty"`
+	// Load is an api.StatusSample in JSON. Version does not cover it.
+	Load []byte `cbor:"Load,omitempty"`
 	// UsersDigest is that of the last UserSet, or empty if the cell's users have changed since.
 	UsersDigest string `cbor:"UsersDigest,omitempty"`
 	// TimeZones has those of the sites, by site.

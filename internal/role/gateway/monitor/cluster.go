@@ -37,11 +37,11 @@ type Control interface {
 // Cluster polls the control leader, keeps a history and reports problems as they begin and end. It
 // is safe for concurrent use.
 type Cluster struct {
-	control          Control
-	clock            *clock.Clock
-	onHealth         func(api.Health)
-	warningSources   []func() []controlclient.Warning
-	listCellProblems func() []api.Health
+	control        Control
+	clock          *clock.Clock
+	onHealth       func(api.Health)
+	warningSources []func() []controlclient.Warning
+	cells          Cells // may be nil
 	// refreshMutex orders refreshes, so that an older reply never replaces a newer one.
 	refreshMutex sync.Mutex
 
@@ -61,10 +61,14 @@ func (c *Cluster) AddWarningSource(listWarnings func() []controlclient.Warning) 
 	c.warningSources = append(c.warningSources, listWarnings)
 }
 
-// SetCellProblemSource adds the problems of a hub's cells. Call it before the first refresh.
-func (c *Cluster) SetCellProblemSource(listProblems func() []api.Health) {
-	c.listCellProblems = listProblems
+// Cells is what a hub knows about its cells.
+type Cells interface {
+	ListProblems() []api.Health
+	AddLoad(*api.Status)
 }
+
+// SetCells adds the state of a hub's cells. Call it before the first refresh.
+func (c *Cluster) SetCells(cells Cells) { c.cells = cells }
 
 // Run refreshes the status periodically until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
@@ -106,8 +110,9 @@ func (c *Cluster) Refresh(ctx context.Context) {
 	if err != nil { // no report says that the earlier problems have ended
 		status.Problems = mergeProblems(c.status.Problems, status.Problems)
 	}
-	if c.listCellProblems != nil {
-		replaceCellProblems(&status, c.listCellProblems())
+	if c.cells != nil {
+		replaceCellProblems(&status, c.cells.ListProblems())
+		c.cells.AddLoad(&status)
 	}
 	for _, change := range reconcileProblems(c.status.Problems, status.Problems, status.Time) {
 		c.onHealth(change)

@@ -43,8 +43,8 @@ type Options struct {
 	// Address is where a hub reaches the Service.
 	Address string
 	// ListCameras returns the view's cameras, ordered by ID.
-	ListCameras  func() []cluster.Camera
-	ListProblems func() []api.Health
+	ListCameras func() []cluster.Camera
+	GetStatus   func() api.Status
 	// GetCoverage can wait for capture nodes.
 	GetCoverage func() api.Coverage
 	// GetOrigin returns the origin of an event that may have none.

@@ -110,7 +110,7 @@ func (s *Service) buildSummary() federation.Summary {
 	summary := federation.Summary{
 		DirectoryVersion: cameras.version, Cameras: cameras.cameras, TimeZones: cameras.timeZones, Coverage: covered.encoded,
 		UsersDigest: cameras.usersDigest,
-		Problems:    slices.DeleteFunc(slices.Clone(s.options.ListProblems()), func(problem api.Health) bool { return problem.Notice }),
+		Problems:    slices.DeleteFunc(slices.Clone(s.options.GetStatus().Problems), func(problem api.Health) bool { return problem.Notice }),
 	}
 	text := fmt.Sprint(cameras.version, covered.version, cameras.usersDigest, cameras.timeZones)
 	for _, problem := range summary.Problems {
@@ -130,6 +130,11 @@ func (s *Service) serveSummary(writer http.ResponseWriter, request *http.Request
 	}
 	summary := s.buildSummary()
 	summary.Release, summary.Addresses = version.Get(), s.listAddresses()
+	status := s.options.GetStatus()
+	summary.Load, _ = json.Marshal(api.StatusSample{ // The public status has the same numbers.
+		MaxRecordingLagMS: status.MaxRecordingLagMS, MaxFrameAgeMS: status.MaxFrameAgeMS, IngestMbps: status.IngestMbps,
+		DetectionFPS: status.DetectionFPS,
+	})
 	if known.DirectoryVersion == summary.DirectoryVersion {
 		summary.Cameras = nil
 	}

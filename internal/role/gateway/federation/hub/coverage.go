@@ -41,6 +41,7 @@ func listCameraLists(site *api.SiteCoverage) []*[]string {
 func addCounts(total *api.CameraCounts, part api.CameraCounts) {
 	total.Total, total.Recording = total.Total+part.Total, total.Recording+part.Recording
 	total.Analyzable, total.Analyzed = total.Analyzable+part.Analyzable, total.Analyzed+part.Analyzed
+	total.Unreachable += part.Unreachable
 }
 
 // getCoverage returns the cell's coverage and true or, if this gateway does not hear it, its last known cameras as not
@@ -52,7 +53,7 @@ func (l *link) getCoverage() (_ api.Coverage, isKnown bool) {
 	}
 	var unknown api.Coverage
 	for site, ids := range summary.siteCameras {
-		counts := api.CameraCounts{Total: len(ids)}
+		counts := api.CameraCounts{Total: len(ids), Unreachable: len(ids)}
 		for _, id := range ids {
 			if summary.cameras[id].HasSubstream {
 				counts.Analyzable++

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strings"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
@@ -34,6 +35,8 @@ func (l *link) explainFailure(err error) error {
 	switch {
 	case err == nil:
 		return nil
+	case errors.Is(err, context.Canceled): // The session has ended, or else the caller has gone.
+		return newUnreachableProblem(l.name, strings.Replace(describeError(err), context.Canceled.Error(), errSilence.Error(), 1))
 	case !isProblem:
 		return newUnreachableProblem(l.name, describeError(err))
 	case problem.Status == http.StatusUnauthorized: // The caller's own credential is valid.

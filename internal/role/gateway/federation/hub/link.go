@@ -165,7 +165,7 @@ func (s *liveStream) follow(target *gateway) error {
 	})
 }
 
-var errSilence = errors.New("the stream has fallen silent")
+var errSilence = errors.New("it has fallen silent")
 
 // followStream passes each batch, with its valid events as imports, to handle. It returns when that or the stream fails.
 func (l *link) followStream(ctx context.Context, target *gateway, request federation.FollowRequest,

@@ -134,3 +134,16 @@ func (s *Service) WaitForContact(ctx context.Context, name string) (api.Cell, er
 	}
 	return cell.describe(s.peers.listCurrent()), nil
 }
+
+// AddLoad adds the lags and rates of the reachable cells to status, since it counts their cameras.
+func (s *Service) AddLoad(status *api.Status) {
+	const maxRate = 1e9 // Sums stay finite, whatever a cell sends.
+	for _, cell := range s.listLinks() {
+		if load := cell.summary.Load().load; cell.checkContact().IsConnected {
+			status.MaxRecordingLagMS = max(status.MaxRecordingLagMS, load.MaxRecordingLagMS)
+			status.MaxFrameAgeMS = max(status.MaxFrameAgeMS, load.MaxFrameAgeMS)
+			status.IngestMbps += min(max(load.IngestMbps, 0), maxRate)
+			status.DetectionFPS += min(max(load.DetectionFPS, 0), maxRate)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -29,6 +30,7 @@ type cellSummary struct {
 	addresses                                       []string
 	problems                                        []api.Health
 	cameras                                         map[string]federation.Camera // by ID
+	load                                            api.StatusSample
 	// coverage is nil while it is unknown.
 	coverage  *api.Coverage
 	timeZones map[string]string // by site
@@ -91,6 +93,8 @@ func convertSummary(cellName string, received federation.Summary, summary cellSu
 		})
 	}
 	summary.coverage, summary.timeZones = importCoverage(cellName, received.Coverage), received.TimeZones
+	summary.load = api.StatusSample{}
+	_ = json.Unmarshal(received.Load, &summary.load) // It is zero if it is invalid, as without a leader.
 	if received.DirectoryVersion == summary.directoryVersion {
 		return &summary
 	}
