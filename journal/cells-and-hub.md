@@ -32,7 +32,7 @@ inside one cluster would be separate clusters in one process, at an estimated 5,
 | 11 | A list is complete, or names what it lacks. | `incomplete_cells`, `cellList`. |
 | 12 | The hub authenticates and audits each request, and the cell authorizes the forwarded role and sites. | `selectCell`, `serveForwardedCall`. |
 | 13 | No two clusters' times are compared without the offset, and none is rewritten. | `Event.GetLocalTime`, `offsetBounds`. |
-| 14 | An archive deletes only on a complete answer. | There is no archive yet. |
+| 14 | An archive deletes only on a complete answer. | `deleteOldFiles`, which also keeps the files of a cell that was erased or created again, and is off by default. |
 
 ## What a prototype had shown
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cli"
+	"github.com/faircam/faircam/internal/cli/archive"
 	"github.com/faircam/faircam/internal/cli/install"
 	"github.com/faircam/faircam/internal/cli/plan"
 	"github.com/faircam/faircam/internal/cli/up"
@@ -49,6 +50,7 @@ type commandLine struct {
 	Export      cli.ExportCommand      `cmd:"" group:"Evidence" help:"Write an interval of video as an MP4 file with a signed manifest."`
 	Verify      cli.VerifyCommand      `cmd:"" group:"Evidence" help:"Check an export against the cluster's public key."`
 	EvidenceKey cli.EvidenceKeyCommand `cmd:"" group:"Evidence" help:"Print the cluster's public key."`
+	Archive     archive.Command        `cmd:"" group:"Evidence" help:"Keep signed copies of holds, and of the video around alerts, in a directory."`
 	Hold        cli.HoldCommand        `cmd:"" group:"Evidence" help:"Keep video past retention."`
 
 	Plan              plan.Command                     `cmd:"" group:"Machines" help:"Print the machines and disks that a number of cameras needs."`

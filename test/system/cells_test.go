@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -112,7 +113,7 @@ func TestCellRecordsAndAlertsThroughACutAndTheHubCatchesUp(t *testing.T) {
 	require.Less(t, link.ConnectionCount.Load()-connectionCount, int64(viewerCount/2), "the viewers share no stream")
 }
 
-func TestUpStartsAHubWithCells(t *testing.T) {
+func TestUpStartsAHubWhoseArchiveOutlivesItsCells(t *testing.T) {
 	t.Parallel()
 	admin, _, stop := clitest.NewShell(t).StartUp("--cells=2", "--machines=2")
 	defer stop()
@@ -131,4 +132,26 @@ func TestUpStartsAHubWithCells(t *testing.T) {
 	admin.Run("export", "cell-1.cam-001", "--start", "1m", "--output", "export.mp4")
 	require.Contains(t, admin.RunFailing("verify", "export.mp4"), "--cell NAME")
 	admin.Run("verify", "export.mp4", "--cell", "cell-1")
+
+	// The first archive is stopped in its download, which must leave no file that fails to verify.
+	admin.Run("hold", "add", "cell-1.cam-001", "--start", "20s", "--end", "now")
+	time.Sleep(time.Second) // The hold's last whole second must have ended.
+	archive := []string{"archive", "--directory", "archive", "--once", "--alert-priority", "normal", "--alert-margin", "1s"}
+	listFiles := func(pattern string) []string {
+		paths, _ := filepath.Glob(admin.GetPath("archive/" + pattern)) // The patterns are valid.
+		return paths
+	}
+	stopArchive := admin.Start("archive.log", "archive", "--directory", "archive", "--cell-mbps", "0.01")
+	clitest.WaitUntil(t, "a download runs", func() bool { return len(listFiles("_downloads/*")) > 0 })
+	stopArchive()
+	clitest.WaitUntil(t, "both cells have files", func() bool {
+		_, _, err := admin.Try(archive...) // It fails while the newest video is not acknowledged.
+		return err == nil && len(listFiles("cell-0.*/*.zip")) > 0 && len(listFiles("cell-1.*/*.zip")) > 0
+	})
+	stop()
+	for _, cell := range []string{"cell-0", "cell-1"} {
+		for _, path := range listFiles(cell + ".*/*.zip") {
+			admin.Run("verify", path, "--key", listFiles("_keys/" + cell + "-*")[0])
+		}
+	}
 }
