@@ -13,6 +13,10 @@
 **A lengthening** would move the camera's expiry time back by 76 days, and the audit would then list what had expired as lost. The camera therefore stores its former expiry time as a floor.
 If it comes from a cluster without a retention, the floor only excuses missing video and deletes none, because record nodes still keep what the byte budget has expired.
 
+**A fault of my first version,** found by rereading it. After the cluster's retention is lengthened, its expiry time stands still at a value from the shorter one. A camera that then gave up its own
+retention for the cluster's longer one needed no confirmation, and adopted that time: 14 days of video became one. It now ignores the cluster's expiry time until that advances.
+`TestRandomChangesOfRetentionsNeverExpireVideoEarly` checks random histories of changes against a model.
+
 **A restore** from before a lengthening would expire that video once the cluster's retention is confirmed. Record nodes have each camera's retention with the revision of its change, and the later one wins.
 
 **Admission** adds the peak of each retention, which overstates the total only if the peaks come at different times. Disk space now reserves the largest failure domain also when the cluster has no

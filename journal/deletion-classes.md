@@ -43,3 +43,9 @@ so a volume of which half has expired is compacted. That is the only rewriting b
 - Compaction first compared a volume's start with its camera's expiry time. After a lengthening that time stands still, so the oldest volumes never qualified. It now uses the remaining lifetime.
 - The first version routed cameras to disks by rate alone. Nine retentions then cost each commit nine fsyncs, and on twelve modelled hard disks the slowest commit took 1,038 ms. A camera now
   goes to a disk that already writes its retention, or to an idle one: 92 ms, and 233 to 354 ms on six disks.
+
+## On real processes
+
+Six record nodes at 97% of the `disk_space` limit and a retention of 60 s. 25 of 37 cameras sent 1.9 times their rate for 150 s, with and without three drains; one run each. The twelve steady cameras lost nothing,
+as with the previous release, whose rewriting kept up on these memory disks. At the end the over-rate cameras had a median of 40 of their last 55 segments, against 51 before; with drains, 56 against 50. Each node evicts
+its own tiers, so more of that video has one copy: 17 and 58 MB against 10 and 14.

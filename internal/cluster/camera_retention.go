@@ -24,6 +24,9 @@ type RetentionChange struct {
 	// expiry time from moving back.
 	ExpiryTime     clock.Time `cbor:"2,keyasint,omitempty"`
 	LostExpiryTime clock.Time `cbor:"3,keyasint,omitempty"`
+	// ClusterExpiryTime is Settings.ExpiryTime when the camera returned to the cluster's retention. It can be from a shorter
+	// retention that the camera never had, so only a later one applies.
+	ClusterExpiryTime clock.Time `cbor:"4,keyasint,omitempty"`
 }
 
 // GetOwnExpiryTime returns the expiry time of the cameras with ownRetention, which is zero for the cluster's retention.
@@ -44,6 +47,8 @@ func (s *Settings) GetOwnExpiryTime(ownRetention time.Duration) clock.Time {
 func (s Settings) ResolveCamera(camera *Camera) Settings {
 	if own := camera.Spec.Retention; own != 0 {
 		s.Retention, s.ExpiryTime, s.LostExpiryTime, s.BudgetExpiryTime = own, s.GetOwnExpiryTime(own), 0, 0
+	} else if s.ExpiryTime <= camera.RetentionChange.ClusterExpiryTime {
+		s.ExpiryTime = 0
 	}
 	s.ExpiryTime = max(s.ExpiryTime, camera.RetentionChange.ExpiryTime)
 	s.LostExpiryTime = max(s.LostExpiryTime, camera.RetentionChange.LostExpiryTime)

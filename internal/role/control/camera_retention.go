@@ -64,6 +64,7 @@ func (r *retentionPolicy) recordRetentionChange(camera *cluster.Camera) {
 	if len(stored.Epochs) == 0 {
 		return
 	}
+	camera.RetentionChange.ClusterExpiryTime = r.store.header.Settings.ExpiryTime
 	former := r.store.header.Settings.ResolveCamera(stored)
 	// Record nodes still keep what the byte budget has expired, and would delete it under any retention.
 	if former.Retention != 0 {

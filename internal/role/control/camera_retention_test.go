@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -165,6 +167,46 @@ func TestRestoreReturnsALengtheningThatOnlyRecordNodesKnow(t *testing.T) {
 			h.advanceTime(5 * time.Minute)
 			require.Equal(t, expected, h.getRecordedExpiry("0"), "order %v", order)
 			require.Equal(t, time.Hour, h.store.cameras["added"].Spec.Retention)
+		})
+	}
+}
+
+func TestCameraThatReturnsToALengthenedClusterRetentionKeepsItsVideo(t *testing.T) {
+	runHarness(t, 1, 3, 1, func(t *testing.T, h *harness) {
+		require.Nil(t, h.retention.setRetention(10*time.Second, true))
+		require.Nil(t, h.putRetention("0", 2*time.Minute, false))
+		h.advanceTime(3 * time.Minute)
+		require.Nil(t, h.retention.setRetention(5*time.Minute, false))
+		expected := h.getRecordedExpiry("0")
+		require.Nil(t, h.putRetention("0", 0, false))
+		h.advanceTime(2 * time.Minute)
+		require.Equal(t, expected, h.getRecordedExpiry("0"), "the cluster's expiry time is from its retention of 10 s")
+		h.advanceTime(4 * time.Minute)
+		h.requireExpiryAge("0", 5*time.Minute)
+	})
+}
+
+// The model has only each camera's history of retentions: video may expire once it was older than the retention of that time.
+func TestRandomChangesOfRetentionsNeverExpireVideoEarly(t *testing.T) {
+	values := []time.Duration{0, 5 * time.Second, 20 * time.Second, time.Minute, 3 * time.Minute}
+	for seed := range uint64(5) {
+		runHarness(t, 1, 3, 3, func(t *testing.T, h *harness) {
+			random, allowed, previous := rand.New(rand.NewPCG(seed, 0)), map[string]clock.Time{}, map[string]clock.Time{}
+			require.Nil(t, h.retention.setRetention(time.Minute, true))
+			for step := range 60 {
+				if random.IntN(3) == 0 {
+					require.Nil(t, h.retention.setRetention(values[1+random.IntN(len(values)-1)], true))
+				} else {
+					require.Nil(t, h.putRetention(fmt.Sprint(random.IntN(3)), values[random.IntN(len(values))], true))
+				}
+				h.advanceTime(time.Duration(1+random.IntN(8)) * time.Second)
+				for id, camera := range h.store.cameras {
+					allowed[id] = max(allowed[id], h.clock.Now().Add(-cmp.Or(camera.Spec.Retention, h.store.header.Settings.Retention)))
+					require.LessOrEqual(t, h.getRecordedExpiry(id), allowed[id], "seed %d, step %d, camera %s", seed, step, id)
+					require.GreaterOrEqual(t, h.getRecordedExpiry(id), previous[id], "seed %d, step %d, camera %s", seed, step, id)
+					previous[id] = h.getRecordedExpiry(id)
+				}
+			}
 		})
 	}
 }
