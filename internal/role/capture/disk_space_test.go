@@ -3,6 +3,7 @@ package capture
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
@@ -54,4 +56,33 @@ func TestKeyframeAboveTheBurstIsWithinTheDeclaredRate(t *testing.T) {
 		require.False(t, contract.shouldDropFrame(media.Frame{Time: start, Keyframe: isKeyframe}, true), second)
 		contract.chargeSegment(segment.Header{Start: start, End: start.Add(time.Second), Size: size})
 	}
+}
+
+// Backpressure opens a gap that the next frame may withdraw, so the segmenter still continues its run.
+func TestFramesThatAreDroppedAfterBackpressureEndTheRun(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, owner := startRecording(t)
+		synctest.Wait()
+		owner.stopSession()
+		p, session := owner.getPipeline(testCameraID), &rtspSession{}
+		receiveKeyframe := func() {
+			time.Sleep(time.Second)
+			frame := c.model.buildFrame(frameIdentity{Index: uint32(c.getFrameIndex())}, 0)
+			frame.Time = c.clock.Now()
+			require.NoError(t, p.main.receiveFrame(t.Context(), receivedFrame{Frame: frame, session: session}, ""))
+		}
+		receiveKeyframe()
+		videoEnd := p.reception.segmenter.finishOpenSegment()
+		p.main.openGap(p.observer.describeOverRate(40), videoEnd)
+		owner.isDiskSpaceShort.Store(true)
+		p.intake.contract.dropUntil = c.clock.Now().Add(1500 * time.Millisecond)
+		receiveKeyframe()
+		require.Equal(t, videoEnd, p.reception.segmenter.getReceivedUntil(), "the frame is dropped")
+		receiveKeyframe()
+		require.Equal(t, c.clock.Now(), p.reception.getStreamingSince())
+		time.Sleep(3 * time.Second)
+		require.True(t, slices.ContainsFunc(c.listGaps(), func(gap gapindex.Gap) bool {
+			return gap.Cause == cluster.CauseOverRate && gap.End.Sub(gap.Start) > 1900*time.Millisecond
+		}))
+	})
 }

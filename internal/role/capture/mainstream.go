@@ -181,9 +181,10 @@ func (m *mainStream) receiveFrame(ctx context.Context, frame receivedFrame, loss
 	m.reception.state.update(func(state *receptionState) { state.lastArrival, state.frameInterval = now, frame.usualInterval })
 	m.arbiter.observeMainSession(frame.session)
 	if m.contract.shouldDropFrame(frame.Frame, m.isDiskSpaceShort.Load()) {
-		if m.reception.isStreaming() {
+		// Backpressure may have opened the gap already, and left the run for the next frame to continue.
+		if videoEnd := m.reception.segmenter.endRun(); m.reception.isStreaming() {
 			measuredMbps, _ := m.contract.getState()
-			m.openGap(m.observer.describeOverRate(measuredMbps), m.reception.segmenter.endRun())
+			m.openGap(m.observer.describeOverRate(measuredMbps), videoEnd)
 			m.observer.publishCause()
 		}
 		return nil
