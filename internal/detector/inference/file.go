@@ -35,8 +35,9 @@ type Reply struct {
 	CPUTime       time.Duration        `cbor:"5,keyasint,omitempty"`
 }
 
-// probeCount runs measure a model's cost. The median omits the first, which allocates its memory.
-const probeCount = 5
+// probeCount runs measure a model's cost. The lower quartile omits the first, which allocates its memory, and those that
+// other starting processes have slowed.
+const probeCount = 9
 
 // fileDetector runs each picture on one thread of one companion. On a CPU, a batch is no faster than its
 // pictures in turn, so the pictures of a batch go to different companions.
@@ -64,7 +65,7 @@ func newFileDetector(ctx context.Context, config Config, workerCount int) (*file
 		cpuTimes[index] = reply.CPUTime
 	}
 	slices.Sort(cpuTimes[:])
-	d.format.CPUTime = cpuTimes[probeCount/2]
+	d.format.CPUTime = cpuTimes[probeCount/4]
 	return d, nil
 }
 

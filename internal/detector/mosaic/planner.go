@@ -25,7 +25,14 @@ const (
 	// The zones' crop has room above them for a person of initialPersonHeight pixels, or for the tallest one so far. It is
 	// not scaled if it has at most maxNativePixels.
 	initialPersonHeight = 96
-	maxNativePixels     = 416 * 256 / 2
+	maxNativePixels     = wholePixels / 2
+	// wholePixels is a picture of 16:9 at reducedScale.
+	wholePixels = 416 * 256
+	// While even the guaranteed samples queue, a large crop gets congestedScale. It then misses people under about
+	// 35 pixels.
+	congestedScale = 0.5
+	// CongestedShare is the part of its usual time that a whole picture then costs.
+	CongestedShare = 0.6
 	// More than maxPendingCount changes count as one of the whole picture.
 	maxPendingCount = 32
 	// A change of more than maxLocalShare of the picture, as by a shaking camera, says nothing about one object.
@@ -112,9 +119,9 @@ func (p *Planner) isRefreshDue(captureTime clock.Time) bool {
 }
 
 // PlanMosaic returns the model's input for the picture of the last AddChanges: crops of the pending changes, or of the
-// zones if that is smaller or a refresh is due.
-func (p *Planner) PlanMosaic(captureTime clock.Time, background Background) *Mosaic {
-	mosaic := p.planZones()
+// zones if that is smaller or a refresh is due. With isCongested it has at most CongestedShare of a whole picture's pixels.
+func (p *Planner) PlanMosaic(captureTime clock.Time, background Background, isCongested bool) *Mosaic {
+	mosaic := p.planZones(isCongested)
 	if len(p.pending) > 0 && !p.isRefreshDue(captureTime) {
 		var crops []crop
 		for _, bounds := range p.groupChanges() {
@@ -133,7 +140,7 @@ func (p *Planner) PlanMosaic(captureTime clock.Time, background Background) *Mos
 	return mosaic
 }
 
-func (p *Planner) planZones() (mosaic *Mosaic) {
+func (p *Planner) planZones(isCongested bool) *Mosaic {
 	bounds := image.Rectangle{Max: p.pictureSize}
 	if len(p.zones) > 0 {
 		low, high := [2]float64{1, 1}, [2]float64{}
@@ -146,10 +153,15 @@ func (p *Planner) planZones() (mosaic *Mosaic) {
 		side := approachMargin + p.personHeight/3
 		bounds = image.Rect(bounds.Min.X-side, bounds.Min.Y-p.personHeight, bounds.Max.X+side, bounds.Max.Y+approachMargin)
 	}
-	for _, scale := range []float64{1, reducedScale} {
-		if mosaic = packCrops([]crop{makeCrop(bounds, scale, p.pictureSize)}, p.pictureSize); mosaic.CountPixels() <= maxNativePixels {
-			break
-		}
+	planCrop := func(scale float64) *Mosaic {
+		return packCrops([]crop{makeCrop(bounds, scale, p.pictureSize)}, p.pictureSize)
+	}
+	mosaic := planCrop(1)
+	if mosaic.CountPixels() > maxNativePixels {
+		mosaic = planCrop(reducedScale)
+	}
+	if isCongested && float64(mosaic.CountPixels()) > CongestedShare*wholePixels {
+		mosaic = planCrop(congestedScale)
 	}
 	mosaic.coversZones = true
 	return mosaic

@@ -43,7 +43,7 @@ func (c *testCamera) planScene(scene mediatest.Scene) (*Mosaic, detector.Picture
 	if c.AddChanges(c.captureTime, picture.Size, c.changes.ObservePicture(picture)); c.IsCurrent(c.captureTime) {
 		return nil, picture
 	}
-	return c.PlanMosaic(c.captureTime, background), picture
+	return c.PlanMosaic(c.captureTime, background, false), picture
 }
 
 // analyzeScene returns the pixel bounds of the objects.
@@ -114,7 +114,7 @@ func TestPartlyChangedObjectIsExaminedWhole(t *testing.T) {
 	planned, picture := c.planScene(makeScene(image.Rect(320, 200, 340, 220)))
 	require.Empty(t, c.ApplyResult(c.captureTime, planned, findObjects(planned, []image.Rectangle{tall}, picture.Size)), "its feet are unknown")
 	for count := 0; !c.IsCurrent(c.captureTime) && count < 10; count++ {
-		planned = c.PlanMosaic(c.captureTime, c.background)
+		planned = c.PlanMosaic(c.captureTime, c.background, false)
 		c.ApplyResult(c.captureTime, planned, findObjects(planned, []image.Rectangle{tall}, picture.Size))
 	}
 	require.Len(t, c.GetDetections(), 1)
@@ -162,7 +162,7 @@ func TestAnyChangesGiveAValidMosaicThatContainsThem(t *testing.T) {
 			regions = append(regions, image.Rectangle{corner, corner.Add(image.Pt(1+random.IntN(60), 1+random.IntN(150)))}.Intersect(image.Rectangle{Max: size}))
 		}
 		p.AddChanges(2, size, regions)
-		planned := p.PlanMosaic(2, Background{})
+		planned := p.PlanMosaic(2, Background{}, random.IntN(2) == 0)
 		input := planned.Render(picture)
 		_, err := detector.ParsePicture(input.Encode(input.Size).Bytes)
 		require.NoError(t, err)

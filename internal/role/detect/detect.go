@@ -16,6 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 	minCostScale = 0.05
 	// requestTime is the CPU time of a request beside the model's. A node in a capture node's process shares its cores,
 	// on which the same sample has cost hostedCaptureTime.
-	requestTime, hostedCaptureTime = time.Millisecond, 9 * time.Millisecond
+	requestTime, hostedCaptureTime = time.Millisecond, 8 * time.Millisecond
 	// viewCheckInterval bounds the delay of a new model.
 	viewCheckInterval = 250 * time.Millisecond
 	// registrationTimeout bounds the wait for control before the node is ready.
@@ -56,7 +57,11 @@ func (c *Config) applyDefaults(common node.Config) error {
 }
 
 // getCapacityFPS returns the guaranteed samples a second that the node can analyze if all of each picture changes.
-func (c *Config) getCapacityFPS(common node.Config, modelTime time.Duration) float64 {
+func (c *Config) getCapacityFPS(common node.Config, format detector.PictureFormat) float64 {
+	modelTime := format.CPUTime
+	if format.TakesMosaics {
+		modelTime = time.Duration(mosaic.CongestedShare * float64(modelTime))
+	}
 	switch {
 	case c.DetectFPS != 0:
 		return c.DetectFPS
@@ -84,7 +89,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	capacity := env.GetBaseCapacity()
-	capacity.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat().CPUTime)
+	capacity.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat())
 	server := NewServer(env, map[cluster.Detector]detector.Detector{
 		cluster.DetectorSynthetic: config.Synthetic, cluster.DetectorInference: models,
 	}, config.Workers, capacity.FramesPerSecond)
@@ -105,7 +110,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	for isRunning := true; isRunning; isRunning = tick.Sleep(ctx, viewCheckInterval) {
 		next := capacity
 		if models.applyClusterModel(ctx, control) {
-			next.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat().CPUTime)
+			next.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat())
 		}
 		next.HasModel = (own.ModelFile != "" || own.URL != "") && control.HasClusterVersion(cluster.FormatVersion3)
 		if next != capacity {

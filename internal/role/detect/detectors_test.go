@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/inference"
 )
 
@@ -28,10 +29,10 @@ func TestPackagedModelAppliesUnlessAFlagNamesAnother(t *testing.T) {
 
 func TestCapacityFollowsTheModelsCost(t *testing.T) {
 	config, machine := Config{Workers: 4}, node.Config{Cores: 4}
-	require.InDelta(t, 400, config.getCapacityFPS(machine, 9*time.Millisecond), 1)
-	require.InDelta(t, 40, config.getCapacityFPS(machine, 99*time.Millisecond), 1)
+	require.InDelta(t, 400, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 9 * time.Millisecond}), 1)
+	require.InDelta(t, 40, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 99 * time.Millisecond}), 1)
 	machine.IsHosted = true
-	require.Less(t, config.getCapacityFPS(machine, 9*time.Millisecond), 220.0, "the same cores decode")
+	require.Less(t, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 9 * time.Millisecond}), 240.0, "the same cores decode")
 	config.DetectFPS = 7
-	require.InDelta(t, 7, config.getCapacityFPS(machine, 9*time.Millisecond), 0)
+	require.InDelta(t, 7, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 9 * time.Millisecond}), 0)
 }

@@ -35,8 +35,9 @@ const floorDueAfter = time.Second / cluster.MinSamplingFPS
 type analysisFrame struct {
 	time         clock.Time
 	data         *bufferpool.Buffer
-	isPicture    bool // data is an encoded detector.Picture, not a compressed frame
-	isGuaranteed bool // see detector.Sink
+	isPicture    bool      // data is an encoded detector.Picture, not a compressed frame
+	isGuaranteed bool      // see detector.Sink
+	emittedAt    time.Time // of a picture
 	// mosaic has the crops of a picture that a model with a variable input size examines.
 	mosaic *mosaic.Mosaic
 	// isUnchanged is true if the zones look as in the settledCount pictures before.

@@ -123,6 +123,9 @@ func (l *Lane) receiveResult(from *connection, answered *request, result detecto
 		l.finishRequest()
 		l.detectorError = ""
 		l.analyzedCount++
+		if answered.frame.isGuaranteed && now.Sub(answered.frame.emittedAt) > congestionDelay {
+			l.pool.congestedAt = now
+		}
 		l.dispatcher.metrics.latency.Observe(now.Sub(answered.sentAt).Seconds())
 		l.scheduleMailbox(now)
 	}

@@ -95,7 +95,7 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isG
 	if s.isWithinReach(regions, picture.Size) {
 		s.activeAt = captureTime
 	}
-	frame := analysisFrame{time: captureTime, data: picture.Encode(picture.Size), isPicture: true, isGuaranteed: isGuaranteed}
+	frame := analysisFrame{time: captureTime, data: picture.Encode(picture.Size), isPicture: true, isGuaranteed: isGuaranteed, emittedAt: time.Now()}
 	defer frame.data.Release()
 
 	l, now := s.lane, time.Now()
@@ -115,7 +115,8 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isG
 			s.unchangedCount = 0
 		}
 		if l.due || l.inFlight != nil || !l.planner.IsCurrent(captureTime) {
-			frame.mosaic, frame.isUnchanged = l.planner.PlanMosaic(captureTime, background), s.unchangedCount >= settledCount
+			frame.mosaic = l.planner.PlanMosaic(captureTime, background, now.Sub(l.pool.congestedAt) < congestionHoldTime)
+			frame.isUnchanged = s.unchangedCount >= settledCount
 			l.fillMailbox(frame.retain(), now)
 			return s.getDemand(captureTime, now)
 		}

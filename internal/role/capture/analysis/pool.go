@@ -24,6 +24,10 @@ const (
 	connectionTimeout = 5 * time.Second
 	// errorAvoidance is how long a lane prefers other connections after one returned an error.
 	errorAvoidance = 10 * time.Second
+	// A pool is congested for congestionHoldTime after a guaranteed sample has waited congestionDelay for its result.
+	// Its lanes then send fewer pixels, so that none loses that sample to the next.
+	congestionDelay    = detector.GuaranteedInterval * 4 / 5
+	congestionHoldTime = 5 * time.Second
 	// A mosaic costs one for each costUnit pixels, which is the smallest crop. Any other frame costs one.
 	costUnit = 64 * 64
 	// costSmoothing is the number of requests over which their cost is averaged.
@@ -41,6 +45,7 @@ type pool struct {
 	shares       samplingShares
 	isOverloaded bool
 	saturatedAt  time.Time
+	congestedAt  time.Time
 	demandFPS    float64 // per usable connection
 	meanCost     float64 // of the recent requests
 	takesMosaics bool    // as of the last request

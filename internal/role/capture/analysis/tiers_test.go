@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
@@ -90,5 +91,24 @@ func TestWithoutCPUHeadroomALaneDemandsHardlyMoreThanItsGuaranteedSamples(t *tes
 		lane.dispatcher.SetCPUHeadroom(0)
 		lane.pool.updateShare(0, time.Now())
 		require.InDelta(t, 12, countSamplesOfWalker(t, lane, image.Pt(12, 50)), 4)
+	})
+}
+
+func TestLateGuaranteedSamplesReduceThePixelsOfTheNext(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		lane, isDark := openBurstLane(cluster.CameraSpec{Detector: cluster.DetectorInference}), false
+		countPixels := func(latency time.Duration) float64 {
+			isDark = !isDark
+			lane.emitPicture(time.Second, true, map[bool]image.Rectangle{true: image.Rect(0, 0, 640, 360)}[isDark])
+			pixelCount := lane.inFlight.frame.mosaic.CountPixels()
+			time.Sleep(latency)
+			lane.answerRequests(t)
+			return float64(pixelCount)
+		}
+		usualCount := countPixels(congestionDelay / 2)
+		require.InDelta(t, usualCount, countPixels(time.Second), 0)
+		require.LessOrEqual(t, countPixels(congestionHoldTime/10), mosaic.CongestedShare*usualCount)
+		time.Sleep(congestionHoldTime)
+		require.InDelta(t, usualCount, countPixels(0), 0)
 	})
 }
