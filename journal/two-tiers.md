@@ -1,0 +1,57 @@
+# Two tiers of sampling
+
+**Problem.** Every frame of every substream was decoded, for 29 ms a camera-second, although most zones are empty. Under overload the CPU went to
+predicted frames whose pictures the model then had no time for: a study had 17 of 192 alerts late at 24 cameras a core.
+
+## Where the time goes
+
+CPU ms a camera-second, from `TestCost` with 32 cameras on an idle host, at the median of three alternating runs. The limit is what libavcodec and ONNX Runtime
+take by themselves in the same profile.
+
+| scene | version | decoders | capture | detect | cameras a core | limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| empty | `bb87e2b` | 30.2 | 5.6 | 4.2 | 24.9 | |
+| empty | now | 4.4 | 2.1 | 2.6 | 109 | about 200 |
+| typical | `bb87e2b` | 30.2 | 8.2 | 46.9 | 11.7 | |
+| typical | now | 22.2 | 5.4 | 15.0 | 23.5 | 36 |
+
+On the typical scene libavcodec is 45% of all CPU and ONNX Runtime 21%. Thread wakeups are about 7%, and no function of ours has over 0.8%. Copying pictures through
+the socket is under 2%, so shared memory was not built. The target of 25 was missed. Skipping the loop filter would close the gap, at the price of blocky snapshots.
+
+Each change by itself, on a busy host, where runs differ by about 10%:
+
+| change | gain |
+| --- | --- |
+| Only keyframes while nothing changes | Decoders, empty: 29.1 to 4.8 ms |
+| Slots that start at keyframes, so the four frames after a group's last sample are never decoded; one request for each sample | Decoders, typical: 29.3 to 24.9 ms |
+| Crops | Detect, typical: 32.1 to 17.7 ms |
+| A timer slack of 20 ms in the companion, whose Go runtime woke every 20 µs during a library call | Its kernel time: 7.8% to 4.5% of all CPU |
+| Counting instead of sorting in `blindness`, 8-byte loads for the cells, an early end of the amplification's search, and the nodes' shared tick | Capture, empty: 5.4 to 2.6 ms, together |
+
+## The design
+
+- **Priority by construction.** A decoding worker has two DRR queues, and serves the spare one only while the guaranteed one is empty. A guaranteed sample is
+  expedited to the detectors, and no spare one replaces it in the mailbox. The prototype had one queue and a credit: its keyframes went through the lane's sampler,
+  the model's budget and the mailbox, and each could drop them. Its late cameras had all three kinds of skip.
+- **Catching up.** An idle stream keeps its compressed frames. A keyframe that shows a change makes it decode the group before, which delays that keyframe by at most 400 ms.
+- **Reach.** A runner covers about four heights a second, so one of two keyframes shows them within two heights of a zone that they cross. The prototype's fixed
+  64 pixels hold only for people up to 32 pixels at that speed. Someone who crosses the whole picture is in no keyframe, so a frame of 1.5 times the previous group's largest
+  also wakes the stream. At a strictly constant bitrate that gives no signal.
+- **No lazy decoding of B-frames, open groups or intra refresh.** It would need draining and flushing the decoder, for streams that the manual advises against. They are
+  decoded fully, and admitted at that cost.
+- **Overload sheds** spare samples, then the resolution of large crops, and a guaranteed sample only beyond what admission allows.
+
+## Admission
+
+A capture node declares its mean camera's measured CPU time, with hysteresis, because each change is a write and can move cameras. Until it has measured one it assumes full
+decoding. Assuming keyframes instead would let one import of cameras with the common 2 s GOP overload every node threefold. The price is that a large import into an empty
+cluster is refused until a first camera has run on each node.
+
+A detect node times the model when it loads it. With the median of five runs and a whole picture reserved, a machine of four cores admitted 27 to 38 cameras a core, and still
+gave them 1.7 to 2.3 samples a second: the runs were slowed by the other nodes' start, and few zones are the whole picture. It now takes the lower quartile of nine, and
+reserves the reduced crop.
+
+## Wrong guesses
+
+- I planned backpressure from the lane to the decoder for catching up. The existing backlog of a burst handles those pictures unchanged.
+- I expected the decoder's IPC, 6 to 12 ms in the study, to be copying. It was mostly wakeups: one request for each frame, and the runtime's monitor thread.
