@@ -9,6 +9,7 @@ import (
 
 // completeDecommissions marks the decommissioning nodes on which nothing depends as removed.
 func (n *nodeService) completeDecommissions() {
+	n.store.extendPartnerIndex()
 	for name, node := range n.store.nodes {
 		if node.State != cluster.NodeDecommissioning || n.store.load.GetCameraCount(name)+n.countStrandedLanes(node) > 0 ||
 			n.planner.CountUntestedMoves(name) > 0 {
@@ -48,7 +49,11 @@ func (n *nodeService) getDecommissionProgress(node cluster.Node) (progress contr
 			progress.WaitingFor = n.eventGroup.listPendingEventMembers(node.Name)
 		}
 	case progress.RemainingBytes == 0:
-		progress.WaitingFor = slices.DeleteFunc(n.store.listPartners(node.Name), func(partner string) bool {
+		partners, isKnown := n.store.listPartners(node.Name)
+		if !isKnown {
+			return controlclient.DecommissionProgress{WaitingFor: []string{n.monitor.leaderName}}
+		}
+		progress.WaitingFor = slices.DeleteFunc(partners, func(partner string) bool {
 			report := n.monitor.getHealth(partner).report.Record
 			if report == nil || n.store.nodes[partner].DownSince != 0 {
 				return n.store.nodes[partner].IsDeclaredDead()

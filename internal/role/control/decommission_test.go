@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -186,12 +187,28 @@ func TestPartnersFollowTheChangesOfNodesets(t *testing.T) {
 			}
 			h.store.storeCamera(camera)
 		}
+		requirePartners := func(expected []string) {
+			partners, isKnown := h.store.listPartners("dead")
+			require.True(t, isKnown)
+			require.Equal(t, expected, partners)
+		}
 		storeNodesets("0", []string{"dead", "a", "b"}, []string{"c", "a"})
 		storeNodesets("1", []string{"a", "dead"})
-		require.Equal(t, []string{"a", "b"}, h.store.listPartners("dead"))
+		requirePartners([]string{"a", "b"})
 		storeNodesets("0", []string{"dead", "d"})
-		require.Equal(t, []string{"a", "d"}, h.store.listPartners("dead"))
+		requirePartners([]string{"a", "d"})
 		h.store.deleteCamera("1")
-		require.Equal(t, []string{"d"}, h.store.listPartners("dead"))
+		requirePartners([]string{"d"})
+
+		for _, id := range []string{"2", "3"} {
+			storeNodesets(id, slices.Repeat([][]string{{"dead", "e"}}, maxIndexedEpochs)...)
+		}
+		h.store.partners = partnerIndex{}
+		_, isKnown := h.store.listPartners("dead")
+		require.False(t, isKnown)
+		storeNodesets("2", []string{"dead", "f"})
+		storeNodesets("3", []string{"dead", "g"})
+		h.members.completeDecommissions()
+		requirePartners([]string{"d", "f", "g"})
 	})
 }

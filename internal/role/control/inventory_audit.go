@@ -161,12 +161,19 @@ func (l *lossAuditor) runAudits() (auditedUntil clock.Time, isAudited bool) {
 		schedule.nextFullAudit = time.Now().Add(fullAuditInterval)
 		l.deleteRemovedCameras()
 	}
-	cameras := l.selectAuditedCameras(changedVersions, isFull)
-	if len(cameras) == 0 {
+	dueNodes, requestedCameras := l.takeDueNodes(changedVersions), schedule.requestedCameras
+	if len(l.store.cameras) == 0 || !isFull && len(dueNodes)+len(requestedCameras) == 0 {
+		clear(requestedCameras)
 		return l.clock.Now(), true
 	}
-	schedule.running, schedule.lastStart = l.newAudit(cameras, isFull), time.Now()
-	go schedule.running.run()
+	audit := l.newAudit(slices.Collect(maps.Values(l.store.cameras)), isFull)
+	schedule.running, schedule.lastStart, schedule.requestedCameras = audit, time.Now(), map[string]bool{}
+	go func() {
+		if !isFull {
+			audit.selectCameras(dueNodes, requestedCameras)
+		}
+		audit.run()
+	}()
 	return 0, false
 }
 
@@ -192,8 +199,8 @@ func (l *lossAuditor) listChangedStorage() map[string]storageVersion {
 	return changed
 }
 
-func (l *lossAuditor) selectAuditedCameras(changedVersions map[string]storageVersion,
-	isFull bool) (cameras []*cluster.Camera) {
+// takeDueNodes returns the record nodes with epochs whose cameras the next audit covers.
+func (l *lossAuditor) takeDueNodes(changedVersions map[string]storageVersion) map[string]bool {
 	schedule, dueNodes := l.auditSchedule, map[string]bool{}
 	for name, repeatTime := range schedule.repeatTimes {
 		if time.Now().After(repeatTime) {
@@ -208,19 +215,19 @@ func (l *lossAuditor) selectAuditedCameras(changedVersions map[string]storageVer
 			dueNodes[name], schedule.repeatTimes[name] = true, time.Now().Add(auditRepeatDelay)
 		}
 	}
-	if !isFull && len(dueNodes)+len(schedule.requestedCameras) == 0 {
-		return nil
-	}
+	maps.DeleteFunc(dueNodes, func(name string, _ bool) bool { return l.store.load.GetEpochCount(name) == 0 })
+	return dueNodes
+}
+
+// selectCameras keeps those that are requested or have an epoch on one of dueNodes. It can visit every epoch, so it runs on
+// the audit's goroutine.
+func (a *inventoryAudit) selectCameras(dueNodes, requestedCameras map[string]bool) {
 	hasDueMember := func(epoch cluster.Epoch) bool {
 		return slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return dueNodes[member] })
 	}
-	for id, camera := range l.store.cameras {
-		if isFull || schedule.requestedCameras[id] || slices.ContainsFunc(camera.Epochs, hasDueMember) {
-			cameras = append(cameras, camera)
-		}
-	}
-	clear(schedule.requestedCameras)
-	return cameras
+	a.cameras = slices.DeleteFunc(a.cameras, func(camera *cluster.Camera) bool {
+		return !requestedCameras[camera.ID] && (len(dueNodes) == 0 || !slices.ContainsFunc(camera.Epochs, hasDueMember))
+	})
 }
 
 func (l *lossAuditor) newAudit(cameras []*cluster.Camera, prunes bool) *inventoryAudit {

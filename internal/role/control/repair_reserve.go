@@ -122,13 +122,15 @@ func (e *spaceEstimator) listDomainsWithMostSpace(reports map[string]*cluster.Re
 // computeReservedShare returns the share of the available space of nodes that copyCount copies of need will take.
 func (e *spaceEstimator) computeReservedShare(nodes []cluster.Node, reports map[string]*cluster.RecordReport, need spaceNeed,
 	copyCount float64) float64 {
-	var usage []usageBucket
+	usage := e.usageBuffer[:0]
 	growthBytes, availableBytes, heldBytes := 0.0, 1.0, copyCount*need.heldBytes
 	for _, node := range nodes {
 		if report := reports[node.Name]; report != nil && !node.IsLeaving() {
 			var storedBytes int64
-			for _, bucket := range e.listUsage(map[string]*cluster.RecordReport{node.Name: report}, e.store.header.Settings.ExpiryTime) {
-				usage, storedBytes = append(usage, bucket), storedBytes+bucket.Bytes
+			earlierCount := len(usage)
+			usage = e.appendUsage(usage, report, e.store.header.Settings.ExpiryTime)
+			for _, bucket := range usage[earlierCount:] {
+				storedBytes += bucket.Bytes
 			}
 			// The space beyond the node's capacity is available only until its next volumes are preallocated or partly expired.
 			volumeBytes := max(report.AvailableBytes+storedBytes+report.HeldBytes-node.Capacity.DiskBytes, 0)
@@ -139,6 +141,7 @@ func (e *spaceEstimator) computeReservedShare(nodes []cluster.Node, reports map[
 			growthBytes -= float64(node.Capacity.DiskBytes)
 		}
 	}
+	e.usageBuffer = usage
 	projection := e.projectSpace(usage, need.retention, need.retentionScale)
 	growthBytes += projection.computePeakBytesAtRates(need.rates, copyCount)
 	growthBytes += max(heldBytes, 0) // Held video above its estimate does not reduce what recording needs.

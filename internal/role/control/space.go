@@ -27,6 +27,8 @@ type spaceEstimator struct {
 	receivedRates []int64
 	limits        placement.Limits // for limitsKey
 	limitsKey     limitsKey
+	// usageBuffer is reused by computeReservedShare, whose garbage would otherwise be most of the leader's.
+	usageBuffer []usageBucket
 }
 
 // listRecordReports returns the latest report of each record node that is up and not removed.
@@ -70,14 +72,23 @@ func getBucketDuration(usage []cluster.UsageBucket, index int) time.Duration {
 }
 
 // listUsage returns the video of reports that is unexpired, or has the cluster's retention and ends after start.
-func (e *spaceEstimator) listUsage(reports map[string]*cluster.RecordReport,
-	start clock.Time) (buckets []usageBucket) {
-	settings := &e.store.header.Settings
+func (e *spaceEstimator) listUsage(reports map[string]*cluster.RecordReport, start clock.Time) []usageBucket {
+	count := 0
 	for _, report := range reports {
-		for index, bucket := range report.Usage {
-			if own := bucket.OwnRetention; own == 0 && bucket.End > start || own != 0 && bucket.End > settings.GetOwnExpiryTime(own) {
-				buckets = append(buckets, usageBucket{bucket, getBucketDuration(report.Usage, index)})
-			}
+		count += len(report.Usage)
+	}
+	buckets := make([]usageBucket, 0, count)
+	for _, report := range reports {
+		buckets = e.appendUsage(buckets, report, start)
+	}
+	return buckets
+}
+
+func (e *spaceEstimator) appendUsage(buckets []usageBucket, report *cluster.RecordReport, start clock.Time) []usageBucket {
+	settings := &e.store.header.Settings
+	for index, bucket := range report.Usage {
+		if own := bucket.OwnRetention; own == 0 && bucket.End > start || own != 0 && bucket.End > settings.GetOwnExpiryTime(own) {
+			buckets = append(buckets, usageBucket{bucket, getBucketDuration(report.Usage, index)})
 		}
 	}
 	return buckets

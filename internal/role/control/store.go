@@ -107,7 +107,7 @@ func (s *stateStore) storeCamera(camera cluster.Camera) *cluster.Camera {
 	s.updatePages(s.cameras[camera.ID], &camera)
 	s.replaceHolds(s.cameras[camera.ID], &camera)
 	s.indexEpochs(&camera)
-	s.partners.replaceCamera(s.cameras[camera.ID], &camera)
+	s.partners.replaceCamera(camera.ID, s.cameras[camera.ID], &camera)
 	s.cameras[camera.ID] = &camera
 	s.deleteAddedFields(camera.ID)
 	return &camera
@@ -135,7 +135,7 @@ func (s *stateStore) deleteCamera(id string) {
 	s.header.ListedRevision = s.markChanged(cameraPrefix + id)
 	s.load.ReplaceCamera(s.cameras[id], nil)
 	s.updatePages(s.cameras[id], nil)
-	s.partners.replaceCamera(s.cameras[id], nil)
+	s.partners.replaceCamera(id, s.cameras[id], nil)
 	delete(s.cameras, id)
 	delete(s.ownerSealedCameras, id)
 	s.deleteAddedFields(id)
@@ -150,7 +150,7 @@ func (s *stateStore) storeNode(node cluster.Node) {
 	s.nodes[node.Name], s.latestJoinTime = node, max(s.latestJoinTime, node.JoinedAt)
 	s.layout, s.hasPendingWork = nil, true
 	if node.State != cluster.NodeDecommissioning {
-		delete(s.partners, node.Name)
+		delete(s.partners.counts, node.Name)
 	}
 }
 
