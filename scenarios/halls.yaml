@@ -27,3 +27,4 @@ timeline:
   - {name: leader, at: 10s, duration: 30s, fault: kill, silent: true, nodes: {select: control_leader}}
 targets:
   - {measure: failover_gap_ms.max, during: hall, max: 5000}
+  - {measure: failover.first_acknowledgement_ms.max, during: hall, max: 8000}
