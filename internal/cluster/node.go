@@ -114,6 +114,8 @@ type Capacity struct {
 type NodeReport struct {
 	// Version names the build. It is empty on a node of the first release.
 	Version string `cbor:"Version,omitempty"`
+	// EpochToken lets the leader open epochs for this capture process, with it as their RequestID. It may be zero.
+	EpochToken uint64 `cbor:"EpochToken,omitempty"`
 	// Stopping is true after SIGTERM: the node asks for its work to be moved.
 	Stopping bool `cbor:"Stopping"`
 	// Evacuated is true once a decommissioning record node's events have two copies elsewhere, or a decommissioning

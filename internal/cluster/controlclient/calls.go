@@ -141,6 +141,10 @@ func (c *Client) DisarmZone(ctx context.Context, cameraID string, zone int, unti
 // OpenEpoch opens a new epoch with a new nodeset, and returns it with the camera as of that commit. It
 // fails with ErrNotOwner unless this node is the camera's Owner. Concurrent calls share one commit.
 func (c *Client) OpenEpoch(ctx context.Context, cameraID string) (cluster.Camera, cluster.Epoch, error) {
+	camera, _ := c.GetCamera(cameraID)
+	if epoch, found := c.prepared.claimEpoch(&camera); found {
+		return camera, epoch, nil
+	}
 	return c.openEpoch(ctx, OpenEpochRequest{Camera: cameraID})
 }
 

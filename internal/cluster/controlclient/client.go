@@ -47,11 +47,12 @@ type Options struct {
 
 // Client is a node's connection to the control plane. It is safe for concurrent use.
 type Client struct {
-	env     controlenv.Environment
-	role    cluster.Role
-	options Options
-	view    *view
-	router  *router
+	env      controlenv.Environment
+	role     cluster.Role
+	options  Options
+	view     *view
+	router   *router
+	prepared preparedEpochs
 	// hasHadRevocations means that this process has applied a view without a suspension. Only applyUpdate uses it.
 	hasHadRevocations bool
 
@@ -79,6 +80,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 		return nil, errors.New("--control is empty: list the host:port of the control nodes")
 	}
 	c := &Client{env: env, role: env.Role, options: options, view: newView()}
+	c.prepared.token = newEpochToken(env.Role, options.StoresPlaintext)
 	ctx, c.abortConnect = context.WithCancelCause(ctx)
 	defer c.abortConnect(nil)
 	c.lastReply.Store(&receivedReply{})

@@ -137,7 +137,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error
 	if s.options.Report != nil {
 		heartbeat.Report = s.options.Report()
 	}
-	heartbeat.Report.Version = version.Get()
+	heartbeat.Report.Version, heartbeat.Report.EpochToken = version.Get(), s.prepared.token
 	registration := s.registration.Load()
 	if registration != s.registered {
 		heartbeat.Registration = registration

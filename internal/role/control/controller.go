@@ -99,7 +99,7 @@ func buildController(store *stateStore, config Config, monitor *monitor, metrics
 	}
 	c.owners = &ownerAssigner{
 		store: store, monitor: monitor, clock: clock, logger: logger, metrics: metrics, planner: plannerState,
-		nodesets: c.nodesets, members: c.members,
+		nodesets: c.nodesets, members: c.members, epochs: c.epochs,
 	}
 	c.reporter = &statusReporter{
 		store: store, monitor: monitor, clock: clock, listMembers: listMembers, planner: plannerState, recovery: c.recovery,

@@ -34,6 +34,15 @@ func (e *epochService) openEpoch(caller string, request *controlclient.OpenEpoch
 			break // An earlier epoch of this request is already superseded.
 		}
 	}
+	return e.appendEpoch(caller, request)
+}
+
+// appendEpoch is openEpoch for a request that is authorized and no retry.
+func (e *epochService) appendEpoch(caller string, request *controlclient.OpenEpochRequest) (uint32, *controlclient.Error) {
+	camera, err := e.store.copyCamera(request.Camera)
+	if err != nil {
+		return 0, err
+	}
 	nodeset := e.nodesets.chooseNodeset(&camera, caller)
 	if len(nodeset) < cluster.WriteCopyCount {
 		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d",

@@ -105,3 +105,27 @@ func TestCrashOfCaptureProcessesShortensNoOtherTimeout(t *testing.T) {
 		require.ElementsMatch(t, stopped, h.listDownNodes())
 	})
 }
+
+func TestSuccessorOfADeadNodeGetsItsEpochWithTheMove(t *testing.T) {
+	runHalls(t, false, func(t *testing.T, h *harness) {
+		const token, nodeWithoutToken = 77, "capture-1"
+		for name, heartbeat := range h.running {
+			if name != nodeWithoutToken {
+				heartbeat.Report.EpochToken = token
+			}
+		}
+		stopped, failedAt := h.stopNodes(func(node cluster.Node) bool { return node.Domain == "hall-0" }), h.clock.Now()
+		h.advanceTime(1500 * time.Millisecond)
+		var movedCount int
+		for _, camera := range h.store.cameras {
+			if epoch, _ := camera.GetLatestEpoch(); camera.LastMove.Time > failedAt {
+				movedCount++
+				require.Equal(t, camera.Owner, epoch.Owner)
+				require.Equal(t, camera.Owner != nodeWithoutToken, epoch.RequestID == token)
+				require.False(t, epoch.IsPlanned)
+				require.NotSubset(t, stopped, epoch.Nodeset[:1])
+			}
+		}
+		require.Equal(t, 30, movedCount)
+	})
+}

@@ -7,11 +7,16 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 // reconnectPeriod covers a record node's start after its first heartbeat, and a capture node's next connection attempt.
 const reconnectPeriod = 2 * time.Second
+
+// preparationWindow is the time after a death in which its cameras get prepared epochs. A later successor needs to see
+// the dead node's epoch as the latest, to announce the time without an owner.
+const preparationWindow = time.Second
 
 // ownerAssigner feeds the planner with the capture nodes' reports, and stores its assignments.
 type ownerAssigner struct {
@@ -23,6 +28,7 @@ type ownerAssigner struct {
 	planner  *planner.State
 	nodesets *nodesetPolicy
 	members  *nodeService
+	epochs   *epochService
 }
 
 func newPlannerState(loaded *state) *planner.State {
@@ -52,7 +58,7 @@ func (o *ownerAssigner) runPlanner() {
 			reports[name] = report
 		}
 	}
-	changes := planner.Plan(o.planner, reports, now)
+	changes, plannedAt := planner.Plan(o.planner, reports, now), o.clock.Now()
 	o.monitor.updateMedianLateShare()
 	o.monitor.setSlowMachine(o.planner.FindSlowMachine())
 	if o.monitor.setCaptureConditions(o.planner.GetCondition) {
@@ -76,10 +82,31 @@ func (o *ownerAssigner) runPlanner() {
 		if applyAssignment(&camera, change.Assignment) {
 			o.store.storeCamera(camera)
 		}
+		if change.Move != nil && o.isFailoverOfSilentNode(change.Move, plannedAt, now.Sub(reports[change.Move.From].ReceivedAt)) {
+			o.prepareEpoch(camera.ID, camera.Owner, reports[camera.Owner].EpochToken)
+		}
 	}
 	for key, count := range moveCounts {
 		o.metrics.cameraMoves.WithLabelValues(string(key.reason)).Add(float64(count))
 		o.logger.Info("moving cameras", "from", key.from, "reason", key.reason, "camera_count", count)
+	}
+}
+
+// isFailoverOfSilentNode reports whether move follows the death of a node that sends nothing. Its successor then
+// takes over at once, whereas it would wait for a predecessor that still writes.
+func (o *ownerAssigner) isFailoverOfSilentNode(move *cluster.Move, plannedAt clock.Time, silence time.Duration) bool {
+	downSince := o.store.nodes[move.From].DownSince
+	return move.Reason == cluster.MoveOwnerDead && downSince != 0 && plannedAt.Sub(downSince) < preparationWindow &&
+		silence >= 2*controlclient.GetHeartbeatInterval(cluster.RoleCapture)
+}
+
+// prepareEpoch opens the new owner's epoch in the commit of the move, which saves it a call, a commit and an update of
+// the views. If it fails, or the owner has no token, the owner opens its epoch itself.
+func (o *ownerAssigner) prepareEpoch(cameraID, owner string, token uint64) {
+	if token != 0 {
+		_, _ = o.epochs.appendEpoch(owner, &controlclient.OpenEpochRequest{
+			Camera: cameraID, RequestID: token, Format: cluster.FormatEncrypted,
+		})
 	}
 }
 

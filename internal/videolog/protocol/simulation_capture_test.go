@@ -24,6 +24,9 @@ type captureNode struct {
 	sender *protocol.Sender
 	view   map[string]cluster.Camera
 	feeds  map[string]*feed
+	// The process claims each epoch whose RequestID is epochToken once, from a view that may be old.
+	epochToken    uint64
+	claimedEpochs map[string]uint32
 }
 
 // feed is a session with a camera. The segments from next onwards wait for the writer.
@@ -35,6 +38,10 @@ type feed struct {
 func (n *captureNode) startSender() {
 	n.process = n.startProcess(n.name)
 	n.view, n.feeds, n.config.Name = nil, map[string]*feed{}, n.name
+	n.epochToken, n.claimedEpochs = n.epochToken+1, map[string]uint32{}
+	if n.mutation == withoutEpochToken {
+		n.epochToken = 1
+	}
 	n.sender = protocol.NewSender(n.config, n)
 	if n.mutation == withoutSecondCopy {
 		n.sender.SetCopyCount(1)
@@ -138,6 +145,13 @@ func (n *captureNode) callControl(onFailure func(), apply func() func()) {
 const electionEpochJump = 1000
 
 func (n *captureNode) OpenEpoch(id string, _ bool, done func(cluster.Camera, cluster.Epoch, error)) {
+	viewed := n.view[id]
+	if epoch, _ := viewed.GetLatestEpoch(); epoch.Owner == n.name && viewed.Owner == n.name && epoch.Seal == nil &&
+		epoch.RequestID == n.epochToken && epoch.Number > n.claimedEpochs[id] {
+		n.claimedEpochs[id] = epoch.Number
+		n.scheduleAction(0, func() { done(viewed, n.mutation.changeOwnEpoch(epoch), nil) })
+		return
+	}
 	n.callControl(func() { done(cluster.Camera{}, cluster.Epoch{}, errControlUnavailable) }, func() func() {
 		if n.cameras[id].Owner != n.name {
 			return func() { done(cluster.Camera{}, cluster.Epoch{}, protocol.ErrRejected) }

@@ -21,6 +21,7 @@ const (
 	withoutReconciliation mutation = "reconciliation"
 	withoutPublication    mutation = "publication"
 	withoutWriteBack      mutation = "write-back"
+	withoutEpochToken     mutation = "epoch token"
 	withoutWriteDomains   mutation = "two domains for a write"
 )
 
@@ -61,6 +62,11 @@ func (s *simulation) assignOwner(id string, owner *captureNode) {
 	s.writeTrace("%s is assigned to %s", id, owner.name)
 	camera := s.cameras[id]
 	camera.Owner = owner.name
+	if s.faultRates != (faultRates{}) && s.drawBool(0.5) { // Control opens the epoch with the move.
+		epoch := owner.drawEpoch()
+		epoch.RequestID = owner.epochToken
+		camera, _ = videologtest.AppendEpoch(camera, epoch)
+	}
 	s.cameras[id] = camera
 }
 

@@ -135,7 +135,7 @@ func TestSimulationDetectsRemovedMechanism(t *testing.T) {
 	for m, expected := range map[mutation]string{
 		withoutFsync: "lost:", withoutFence: "lost:", withoutSecondCopy: "lost:", withoutRelearning: "lost:",
 		withoutReconciliation: "lost:",
-		withoutPublication:    "stale:", withoutWriteBack: "stale:",
+		withoutPublication:    "stale:", withoutWriteBack: "stale:", withoutEpochToken: "two contents",
 	} {
 		t.Run(string(m), func(t *testing.T) {
 			for seed := uint64(1); seed <= 200; seed++ {
