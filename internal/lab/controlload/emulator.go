@@ -130,6 +130,7 @@ type emulatedNode struct {
 }
 
 type emulatedCamera struct {
+	epochNumber        uint32 // of this node's takeover, or zero
 	isOwned, isOpening bool
 	firstKeyframe      clock.Time
 }
@@ -173,12 +174,17 @@ func (n *emulatedNode) updateCamera(ctx context.Context, id string) {
 	}
 	latest, _ := camera.GetLatestEpoch()
 	session.isOwned = camera.Owner == n.env.Name
-	if session.isOwned && !session.isOpening && (!hasSoleWriter(&camera) || latest.Outdated) {
+	// The view can still lack this node's own takeover.
+	if !session.isOwned {
+		session.epochNumber = 0
+	} else if !session.isOpening && (session.epochNumber == 0 || latest.Outdated && latest.Number >= session.epochNumber) {
 		session.isOpening = true
 		go func() {
-			err := n.takeOver(ctx, id)
+			number, err := n.takeOver(ctx, id)
 			n.mutex.Lock()
-			session.isOpening = false
+			if session.isOpening = false; err == nil {
+				session.epochNumber = number
+			}
 			n.mutex.Unlock()
 			if errors.Is(err, controlclient.ErrUnavailable) && ctx.Err() == nil {
 				n.updateCamera(ctx, id)
@@ -188,14 +194,14 @@ func (n *emulatedNode) updateCamera(ctx context.Context, id string) {
 }
 
 // takeOver opens an epoch and seals the earlier ones.
-func (n *emulatedNode) takeOver(ctx context.Context, id string) error {
+func (n *emulatedNode) takeOver(ctx context.Context, id string) (uint32, error) {
 	camera, opened, err := n.client.OpenEpoch(ctx, id)
 	for _, epoch := range camera.Epochs {
 		if err == nil && epoch.Seal == nil && epoch.Number < opened.Number {
 			_, err = n.client.CommitSeal(ctx, id, epoch.Number, cluster.Seal{LastSequence: 1, End: n.env.Clock.Now()})
 		}
 	}
-	return err
+	return opened.Number, err
 }
 
 // hasSoleWriter reports whether the only open epoch is the latest, and belongs to the owner.

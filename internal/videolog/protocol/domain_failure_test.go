@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // startThreeDomains records 30 cameras on nine record nodes. Each nodeset has all of them.
@@ -91,4 +93,23 @@ func TestSenderThatIsShortOfCPUSendsTwoCopiesAndStillLeavesAHungDisk(t *testing.
 	s.maxLag, s.getMember(0).syncLatency = 0, forever
 	s.runFor(5 * time.Second)
 	require.Less(t, s.maxLag, 2*time.Second)
+}
+
+func TestLateViewRepeatsNoRecovery(t *testing.T) {
+	s := startRecording(4, 1)
+	open := s.getFirstEpoch()
+	s.failOver()
+	s.runFor(2 * time.Second)
+	requireRecording(t, s)
+	late, successor := s.cameras[s.cameraIDs[0]], s.captures[1].sender
+	late.Epochs = []cluster.Epoch{open, late.Epochs[1]}
+
+	eventCount := s.eventCount
+	successor.SealAbandonedEpochs(late)
+	require.Equal(t, eventCount, s.eventCount)
+
+	s.runFor(5 * time.Second)
+	eventCount = s.eventCount
+	successor.SealAbandonedEpochs(late)
+	require.Greater(t, s.eventCount, eventCount, "control has lost the seal")
 }

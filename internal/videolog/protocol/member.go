@@ -49,6 +49,7 @@ type member struct {
 // enterEpoch starts writing to epoch.
 func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 	w.state, w.epoch, w.watermark, w.acknowledged = stateActive, epoch, Watermark{}, Watermark{}
+	w.enteredAt = w.sender.runtime.GetUptime()
 	names := slices.Clone(epoch.Nodeset)
 	if len(names) > cluster.WriteCopyCount {
 		// The first two are the steady pair. Rotating the others by camera spreads the load that

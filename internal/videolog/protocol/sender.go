@@ -155,7 +155,8 @@ func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 		if epoch.IsFinal() {
 			continue
 		}
-		if w := s.writersByCamera[camera.ID]; w != nil && w.isWriting() && !epoch.Import && epoch.Number < w.epoch.Number {
+		if w := s.writersByCamera[camera.ID]; w != nil && w.isWriting() && !epoch.Import && epoch.Number < w.epoch.Number &&
+			!w.hasJustSealed(epoch.Number) {
 			s.sealForeignEpoch(camera.ID, epoch, w.epoch)
 		}
 		if epoch.Owner != s.config.Name || !epoch.Import && camera.RemovedAt == 0 {

@@ -12,6 +12,8 @@ import (
 const (
 	// drainTimeout bounds how long a rollover waits for the old epoch's writes.
 	drainTimeout = 500 * time.Millisecond
+	// maxViewDelay is how long after a takeover an open epoch in the view is taken for a late view and not for a lost seal.
+	maxViewDelay = 5 * time.Second
 )
 
 // transition is the state of a writer on its way into an epoch, by takeover or by rollover.
@@ -20,6 +22,7 @@ type transition struct {
 	isOpening     bool
 	nextOpen      time.Duration
 	deadline      time.Duration // of the drain
+	enteredAt     time.Duration // the current epoch
 
 	newestEpoch   cluster.Epoch
 	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening
@@ -120,6 +123,12 @@ func (w *Writer) followsOwnEpoch() bool {
 		!slices.ContainsFunc(w.earlierEpochs, func(epoch cluster.Epoch) bool {
 			return epoch.Seal == nil && !epoch.Import && epoch.Owner != w.sender.config.Name
 		})
+}
+
+// hasJustSealed reports whether the writer's latest transition, within maxViewDelay, has dealt with an earlier epoch.
+func (w *Writer) hasJustSealed(number uint32) bool {
+	return w.sender.runtime.GetUptime()-w.enteredAt < maxViewDelay &&
+		slices.ContainsFunc(w.earlierEpochs, func(epoch cluster.Epoch) bool { return epoch.Number == number })
 }
 
 func (w *Writer) sealOwnEpoch() *sealer {
