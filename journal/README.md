@@ -82,6 +82,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Traffic between nodes](node-transport.md)
 - [Partial partitions](partial-partitions.md)
 - [One planner](planner.md)
+- [A planner that settles](planner-settling.md)
+- [The failure of a hall](hall-failure.md)
+- [A shortage of CPU](cpu-shortage.md)
 
 ## Queues
 
