@@ -47,6 +47,8 @@ type backlog struct {
 	segments    []*backlogSegment
 	lastSerial  uint64
 	isImporting bool
+	// outageHandledSerial is the last of the leading segments that spoolUnhandledSegments has no work for.
+	outageHandledSerial uint64
 }
 
 func newBacklog(camera string, spool *spool, budget *memoryBudget) *backlog {

@@ -77,8 +77,10 @@ func (b *backlog) waitForCredit(ctx context.Context) error {
 func (b *backlog) shouldSpool(added *backlogSegment) bool {
 	index, _ := b.findSerial(added.serial)
 	pendingCount, isStoring := 0, false
-	for _, entry := range b.segments[:index] {
-		isStoring = isStoring || entry.state == stateWriting || entry.state == stateOffered
+	for _, entry := range slices.Backward(b.segments[:index]) { // The pending segments are the newest.
+		if isStoring = entry.state == stateWriting || entry.state == stateOffered; isStoring || pendingCount == maxMemorySegments {
+			break
+		}
 		if entry.state == statePending {
 			pendingCount++
 		}
@@ -109,13 +111,21 @@ func (b *backlog) scheduleSpooling(entry *backlogSegment) {
 // spoolDuringOutage runs on each tick. While storage is unavailable, it spools the segments that shouldSpool has left in
 // memory and those in the writer's window, so that a crash does not lose the start of the outage.
 func (l *localWriter) spoolDuringOutage(now clock.Time) {
-	if l.getRecordNodeWait(now) <= maxStorageLatency {
-		return
+	if l.getRecordNodeWait(now) > maxStorageLatency {
+		l.backlog.spoolUnhandledSegments(l.getState().writer)
 	}
-	b, writer := l.backlog, l.getState().writer
+}
+
+// spoolUnhandledSegments costs nothing for the segments that earlier calls have passed. writer may be nil.
+func (b *backlog) spoolUnhandledSegments(writer *videolog.Writer) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, entry := range b.segments {
+	start, _ := b.findSerial(b.outageHandledSerial + 1)
+	isPrefixHandled := true
+	for _, entry := range b.segments[start:] {
+		if isPrefixHandled = isPrefixHandled && (entry.isOutageHandled || entry.isOverRate || entry.file.exists()); isPrefixHandled {
+			b.outageHandledSerial = entry.serial
+		}
 		// A segment is tried once, because a full or failing spool would otherwise be retried on each tick.
 		if entry.isOutageHandled || !entry.isEncoded || entry.isOverRate || entry.isSpooling || entry.file.exists() {
 			continue
