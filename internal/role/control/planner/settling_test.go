@@ -125,3 +125,13 @@ func TestFailoverGivesFewerCamerasToMachinesThatWaitForACPU(t *testing.T) {
 	s.runUntil(17)
 	assert.Less(t, s.countOwned(slow)-slowCount, (s.countOwned(fast)-fastCount)*2/3)
 }
+
+func TestReturningCameraStaysWithAnOwnerThatRedialsLate(t *testing.T) {
+	s := newSimulation(threeNodes, 1, 45, 0, false)
+	s.runUntil(faultTime)
+	for _, c := range s.cameras[:15] {
+		c.offlineUntil, c.ownerDelay = faultTime+5+20*s.random.Float64(), 1.2
+	}
+	s.runUntil(45)
+	assert.Zero(t, s.countMoves(faultTime))
+}

@@ -43,6 +43,8 @@ type simulatedCamera struct {
 	allowsOneSession            bool
 	offlineUntil, halfOpenUntil float64
 	unreachableFrom             *simulatedNode
+	// ownerDelay is how much longer than other nodes the owner needs to reach the camera after offlineUntil.
+	ownerDelay float64
 	// isFaulty marks a camera that has a fault of its own, and victimSince one whose owner has had one.
 	isFaulty    bool
 	victimSince float64
@@ -334,7 +336,11 @@ func (s *simulation) updateConnection(session *simulatedSession) {
 			s.releaseSession(session)
 		}
 	}
-	switch isReachable := s.now >= c.offlineUntil && c.site >= n.cutSiteCount && n != c.unreachableFrom; {
+	offlineUntil := c.offlineUntil
+	if c.stored.Owner == n.stored.Name {
+		offlineUntil += c.ownerDelay
+	}
+	switch isReachable := s.now >= offlineUntil && c.site >= n.cutSiteCount && n != c.unreachableFrom; {
 	case !isReachable:
 		session.disconnect(s.now)
 		if s.now >= session.dialAt {

@@ -72,10 +72,19 @@ func hashNames(first, second string) uint32 {
 // isReceiveOverdue reports whether c must move: its owner stays late although its candidate has been receiving it.
 func (s *State) isReceiveOverdue(c *camera) bool {
 	t, session := c.trial, c.owner.sessions[c]
-	isConfirmed := !t.receivingSince.IsZero() && c.owner.report.ReceivedAt.After(t.receivingSince.Add(redialAllowance))
+	allowance := redialAllowance
+	if c.mayHaveReturned() { // Thousands of others may have too, and delay the owner's session.
+		allowance = receiveLateDuration
+	}
+	isConfirmed := !t.receivingSince.IsZero() && c.owner.report.ReceivedAt.After(t.receivingSince.Add(allowance))
 	isTolerable := session.ReceiveDelay < receiveTolerance && s.now.Sub(c.receiveLateSince) < receiveLateDuration
 	mayCatchUp := session.IsConnected && (isTolerable || session.ReceiveDelay < c.receivePeak.wait)
 	return isReceiveLate(session) && isConfirmed && !mayCatchUp
+}
+
+// mayHaveReturned reports whether a candidate's video may only show the end of the camera's own outage.
+func (c *camera) mayHaveReturned() bool {
+	return c.isAtFault || c.owner.sessions[c].ReceiveDelay > recentWindow
 }
 
 // isTrialDue reports whether a late camera's backoff allows a trial. One after which the owner had caught up does not

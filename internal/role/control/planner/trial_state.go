@@ -169,7 +169,7 @@ func getFixedTimeout(*State, *camera) time.Duration { return trialTimeout }
 // getReadyTimeout keeps the candidate's video while the owner's lateness may still justify the move.
 func (s *State) getReadyTimeout(c *camera) time.Duration {
 	switch t, session := c.trial, c.owner.sessions[c]; {
-	case isReceiveLate(session) && t.wasSilent:
+	case isReceiveLate(session) && (t.wasSilent || c.mayHaveReturned() && !t.receivingSince.IsZero()):
 		return t.receivingSince.Sub(t.startedAt) + trialTimeout
 	case s.isStorageLate(c, session):
 		return trialTimeout + maxStorageTolerance
