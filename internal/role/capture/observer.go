@@ -3,6 +3,7 @@ package capture
 import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
 // gapObserver has a pipeline's observations of why video is missing, and is the only part that publishes gap events.
@@ -98,6 +99,10 @@ func (o *gapObserver) describeOpenGap(now clock.Time) gapState {
 		o.isLogStalled(session, now)
 	if gap.awaitsConfirmation() {
 		gap.IsConfirmed = o.isLossConfirmed(gap.since)
+	}
+	if gap.Cause == "" && videoEnd == 0 && session.getProgress().HasFrames() &&
+		now.Sub(o.assignment.startedAt) > rtsp.ProbeTimeout {
+		gap.Message = "the camera sends frames but no keyframe yet: shorten its keyframe interval, or set intra_refresh if it has none"
 	}
 	if gap.Cause != "" || videoEnd == 0 || !isStalled || !o.backlog.hasCredit() ||
 		o.pauses.hasPausedSince(now.Add(-stallThreshold), now) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 )
@@ -105,5 +106,24 @@ func TestVideoAfterAnUnexplainedJumpIsStoredAtOnceAndUnverifiedUntilTheKeyframe(
 		const tolerance = float64(100 * time.Millisecond)
 		require.InDelta(t, -proxyPauseDuration, unverified.Start.Sub(resumedAt.load()), tolerance)
 		require.InDelta(t, 20*defaultFrameInterval, unverified.End.Sub(resumedAt.load()), tolerance)
+	})
+}
+
+func TestCameraThatAwaitsItsFirstKeyframeSaysSo(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		source := startRTSPCamera(t, time.Minute, simulator.Behavior{})
+		time.Sleep(15 * time.Second) // past its first keyframe
+		c := startTestCluster(t, cluster.PriorityNormal, cameraModel{})
+		c.updateCamera(func(camera *cluster.Camera) { camera.Spec.MainURL = source.MainURL })
+		c.assignCamera("owner", "")
+		p := c.startRTSPPipeline("owner")
+		waitUntil(t, "frames arrive", func() bool { return p.reception.getState().getProgress().HasFrames() })
+		require.Empty(t, p.getStatus(c.clock.Now(), false).Message)
+		time.Sleep(rtsp.ProbeTimeout + time.Second)
+		status := p.getStatus(c.clock.Now(), false)
+		require.Equal(t, cluster.CameraConnecting, status.State)
+		require.Contains(t, status.Message, "intra_refresh")
+		time.Sleep(time.Minute)
+		require.Empty(t, p.getStatus(c.clock.Now(), false).Message)
 	})
 }
