@@ -74,6 +74,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Control
 
 - [Conditional changes, token owners and request limits](conditional-changes.md)
+- [One cluster version](cluster-version.md)
+- [A leader whose work follows what changed](control-at-scale.md)
+- [Splitting the controller](control-split.md)
 - [Control state: one writer, filtered views](control-state.md)
 - [Failure detection](failure-detection.md)
 - [Failure domains](failure-domains.md)
