@@ -303,19 +303,19 @@ func (m *monitor) checkNodes() {
 }
 
 func (m *monitor) computeSamplingShare() float64 {
-	laneCounts, detectCapacity := map[cluster.Priority]int{}, 0.0
+	laneCounts, capacities := map[cluster.Priority]int{}, map[bool]float64{} // by whether the node is inactive
 	for name, health := range m.nodes {
 		if report := health.report.Analysis; report != nil && health.isAlive() {
 			for priority, count := range report.LaneCounts {
 				laneCounts[priority] += count
 			}
 		}
-		if report := health.report.Detect; report != nil && health.isAlive() && !health.report.Stopping &&
-			!m.inactiveNodes[name] {
-			detectCapacity += report.CapacityFramesPerSecond
+		if report := health.report.Detect; report != nil && health.isAlive() && !health.report.Stopping {
+			capacities[m.inactiveNodes[name]] += report.CapacityFramesPerSecond
 		}
 	}
-	return cluster.ComputeSamplingShare(laneCounts, detectCapacity)
+	// Draining nodes serve while no active one works.
+	return cluster.ComputeSamplingShare(laneCounts, cmp.Or(capacities[false], capacities[true]))
 }
 
 func (m *monitor) isStalledVoter(name string) bool {

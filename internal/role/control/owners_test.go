@@ -212,6 +212,9 @@ func TestSamplingShareFollowsLiveDetectors(t *testing.T) {
 		delete(h.running, "detect-0")
 		h.advanceTime(3 * time.Second)
 		assert.InEpsilon(t, 2, h.monitor.recordHeartbeat(h.running["capture-1"]).SamplingShare, 0.1)
+		h.changeNodeState("detect-1", cluster.NodeDraining)
+		h.advanceTime(time.Second)
+		assert.InEpsilon(t, 2, h.monitor.recordHeartbeat(h.running["capture-1"]).SamplingShare, 0.1, "it still serves")
 	})
 }
 
