@@ -55,8 +55,11 @@ crops keep 5 samples/s while a camera with a train falls to its guaranteed sampl
 - Crops of 32 pixels' width saved 11% and raised false alerts from 12 to 19: the model takes a part of anything for a person.
 - Skipping the loop filter scored the same within noise and would save about 5% of the total. It is not used, because snapshots would be blocky.
 - The study measured a margin of 32 pixels as better than 4. A margin of 16 scores the same at 57% of the pixels.
-- The first amplification measured its peak over the whole crop, with copies of all three backgrounds, and was 4 to 6% of all CPU. It now reads only
-  the changed regions, and stops at the first strong pixels.
+- The first amplification measured its peak over the whole crop, with copies of all three backgrounds, and was 4 to 6% of all CPU. Reading only
+  the changed regions was fast, but drew the negative of someone who had stood nearby, and the model found it: 4 more false alerts. The whole crop is now read when the changes are faint.
+- The zones' crop had room for the tallest person so far, so a camera's first large person in a small zone was cut and discarded. No scene has that; reading the code found it. Making room
+  for any upright change moved the crops, and a sign then passed 0.5 in five scenes: the count of false alerts depends on such accidents. An object under 0.7 that appears without a change
+  now needs a second crop. With these three changes the last design has 2, 1 and 9, and the held-out part 6, 0 and 2. They were made after the held-out part had been scored once.
 - I expected batches to be the next gain in the model. The profile showed reordering between layers instead: ONNX Runtime fuses `x*sigmoid(x)` into
   an operator that cannot use the blocked layout. Disabling that fusion gives 0.82 ms for 0.98 (64x96), 1.72 for 2.24 (128x128) and 8.7 for 11.2 (416x256).
   A small crop now costs 1.6 times as much a pixel as a whole picture, which bounds what packing several cameras could gain. They rarely wait together

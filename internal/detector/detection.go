@@ -46,6 +46,8 @@ type Detection struct {
 	IsStatic bool `cbor:"-"`
 	// HasChanged marks a model's object in a part of the picture that has just changed.
 	HasChanged bool `cbor:"-"`
+	// IsUnconfirmed marks a model's object that has appeared without a change, until a second result has it too.
+	IsUnconfirmed bool `cbor:"-"`
 }
 
 // Result is the outcome for one Input. A frame with Err set counts as skipped, never as empty, and

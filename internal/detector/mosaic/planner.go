@@ -19,6 +19,8 @@ const (
 	maxResultCount    = 2
 	certainConfidence = 0.5
 	refreshInterval   = 5 * time.Second
+	// An object that appears without a change needs a second result, unless it has unambiguousConfidence.
+	unambiguousConfidence = 0.7
 	// A crop has contextMargin pixels around its change, which is at least minPersonHeight high: it can be only a leg.
 	contextMargin   = 12
 	minPersonHeight = 56
@@ -44,6 +46,7 @@ type pendingChange struct {
 	bounds      image.Rectangle
 	changedAt   clock.Time
 	resultCount int
+	isRecheck   bool // of an unconfirmed object; nothing has changed
 }
 
 // Planner holds what the model has seen of one camera. A change stays pending until results cover it, so a picture that
@@ -132,13 +135,15 @@ func (p *Planner) PlanMosaic(captureTime clock.Time, background Background, isCo
 		}
 	}
 	for _, next := range p.pending {
-		if !p.isGlobalChange && next.bounds.Size() != p.pictureSize {
+		if !p.isGlobalChange && !next.isRecheck && next.bounds.Size() != p.pictureSize {
 			mosaic.changes = append(mosaic.changes, next.bounds)
 		}
 	}
 	mosaic.background = background
 	return mosaic
 }
+
+func addHeadroom(height int) int { return height * 5 / 4 }
 
 func (p *Planner) planZones(isCongested bool) *Mosaic {
 	bounds := image.Rectangle{Max: p.pictureSize}
@@ -150,8 +155,14 @@ func (p *Planner) planZones(isCongested bool) *Mosaic {
 			}
 		}
 		bounds = detector.Box{low[0], low[1], high[0] - low[0], high[1] - low[1]}.ToPixels(p.pictureSize)
-		side := approachMargin + p.personHeight/3
-		bounds = image.Rect(bounds.Min.X-side, bounds.Min.Y-p.personHeight, bounds.Max.X+side, bounds.Max.Y+approachMargin)
+		height := p.personHeight
+		for _, next := range p.pending {
+			if next.bounds.Dy() > next.bounds.Dx() { // It can be someone taller than anyone so far.
+				height = max(height, addHeadroom(next.bounds.Dy()))
+			}
+		}
+		side := approachMargin + height/3
+		bounds = image.Rect(bounds.Min.X-side, bounds.Min.Y-height, bounds.Max.X+side, bounds.Max.Y+approachMargin)
 	}
 	planCrop := func(scale float64) *Mosaic {
 		return packCrops([]crop{makeCrop(bounds, scale, p.pictureSize)}, p.pictureSize)
@@ -190,8 +201,10 @@ func (p *Planner) groupChanges() (groups []image.Rectangle) {
 // examined is nil. It returns the objects of the whole picture.
 func (p *Planner) ApplyResult(captureTime clock.Time, examined *Mosaic, detections []detector.Detection) []detector.Detection {
 	var cutRegions []image.Rectangle
+	var rechecks []pendingChange
 	if examined != nil {
 		detections, cutRegions = examined.MergeDetections(detections, p.detections)
+		rechecks = p.markUnconfirmed(captureTime, detections)
 	}
 	if p.detections = detections; examined == nil || examined.coversZones {
 		p.refreshedAt = captureTime
@@ -207,13 +220,33 @@ func (p *Planner) ApplyResult(captureTime clock.Time, examined *Mosaic, detectio
 		}
 	}
 	p.pending = slices.DeleteFunc(p.pending, func(next pendingChange) bool { return next.resultCount >= maxResultCount })
+	p.pending = append(p.pending, rechecks...)
 	for _, region := range cutRegions {
-		if change.IsNearZones(region, 0, p.zones, p.pictureSize) && !examined.coversZones {
-			p.pending = append(p.pending, pendingChange{region, captureTime, maxResultCount - 1})
+		height := addHeadroom(region.Dy())
+		if change.IsNearZones(region, 0, p.zones, p.pictureSize) && (!examined.coversZones || height > p.personHeight) {
+			p.pending = append(p.pending, pendingChange{bounds: region, changedAt: captureTime, resultCount: maxResultCount - 1})
+			p.personHeight = max(p.personHeight, height)
 		}
 	}
 	for _, found := range detections {
-		p.personHeight = max(p.personHeight, found.Box.ToPixels(p.pictureSize).Dy()*5/4)
+		p.personHeight = max(p.personHeight, addHeadroom(found.Box.ToPixels(p.pictureSize).Dy()))
 	}
 	return detections
+}
+
+// markUnconfirmed returns the crops that examine the marked objects again. A sign can pass for a person in one crop, but
+// rarely in two that differ.
+func (p *Planner) markUnconfirmed(captureTime clock.Time, detections []detector.Detection) (rechecks []pendingChange) {
+	for index, found := range detections {
+		bounds := found.Box.ToPixels(p.pictureSize)
+		isKnown := slices.ContainsFunc(p.detections, func(earlier detector.Detection) bool {
+			return earlier.Confidence >= certainConfidence && earlier.Box.ComputeOverlap(found.Box) > minReplacedOverlap
+		})
+		isInChange := slices.ContainsFunc(p.pending, func(next pendingChange) bool { return !next.isRecheck && next.bounds.Overlaps(bounds) })
+		if found.Confidence >= certainConfidence && found.Confidence < unambiguousConfidence && !isKnown && !isInChange {
+			detections[index].IsUnconfirmed = true
+			rechecks = append(rechecks, pendingChange{bounds, captureTime, maxResultCount - 1, true})
+		}
+	}
+	return rechecks
 }

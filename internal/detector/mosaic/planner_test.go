@@ -177,3 +177,33 @@ func TestAnyChangesGiveAValidMosaicThatContainsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstLargePersonIsFoundInASmallZone(t *testing.T) {
+	c, person := startCamera(), image.Rect(250, 30, 390, 330)
+	c.Planner = NewPlanner([]cluster.Zone{{{0.49, 0.88}, {0.51, 0.88}, {0.51, 0.95}, {0.49, 0.95}}})
+	c.analyzeScene(makeScene())
+	require.Equal(t, []image.Rectangle{person}, c.analyzeScene(makeScene(person)))
+}
+
+func TestDoubtfulObjectWithoutAChangeNeedsASecondResult(t *testing.T) {
+	c := startCamera()
+	c.captureTime = c.captureTime.Add(refreshInterval)
+	for _, isFirst := range []bool{true, false} {
+		planned, picture := c.planScene(makeScene())
+		detections := findObjects(planned, []image.Rectangle{stander}, picture.Size)
+		detections[0].Confidence = 0.6
+		found := c.ApplyResult(c.captureTime, planned, detections)[0]
+		require.Equal(t, []bool{isFirst, false}, []bool{found.IsUnconfirmed, found.HasChanged})
+	}
+	require.True(t, c.IsCurrent(c.captureTime))
+}
+
+func TestPersonWhoHasLeftIsNotAmplified(t *testing.T) {
+	occupied, faint := makeScene(stander).Render(nil), image.Rect(130, 200, 140, 260)
+	background := Background{pictures: [3]detector.Picture{occupied, occupied, occupied}}
+	picture := mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+		return luma - map[bool]float64{true: 20}[point.In(faint)]
+	}}.Render(nil)
+	require.Greater(t, background.computeGain(picture, faint.Inset(-4), []image.Rectangle{faint}), 2.0)
+	require.InDelta(t, 1, background.computeGain(picture, faint.Union(stander), []image.Rectangle{faint}), 0.1)
+}

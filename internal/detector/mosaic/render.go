@@ -48,13 +48,21 @@ func (b *Background) getRows(planeIndex, y int, bounds image.Rectangle) (first, 
 	return rows[0], rows[1][:len(rows[0])], rows[2][:len(rows[0])]
 }
 
-// computeGain returns the factor that makes the changes inside bounds stand out from the background.
+// computeGain returns the factor that makes faint changes inside bounds stand out from the background. A strong difference
+// anywhere in bounds limits it: where someone has stood for long and left, it would draw their negative.
 func (b *Background) computeGain(picture detector.Picture, bounds image.Rectangle, changes []image.Rectangle) float64 {
+	if b.computePeakGain(picture, bounds, changes) == 1 { // This is the common case, and reads few pixels.
+		return 1
+	}
+	return b.computePeakGain(picture, bounds, []image.Rectangle{bounds})
+}
+
+func (b *Background) computePeakGain(picture detector.Picture, bounds image.Rectangle, regions []image.Rectangle) float64 {
 	if b.pictures[0].Size != picture.Size {
 		return 1
 	}
 	var histogram [targetDifference + 1]int
-	for _, region := range changes {
+	for _, region := range regions {
 		region = region.Intersect(bounds)
 		for y := region.Min.Y; y < region.Max.Y && histogram[targetDifference] < peakCount; y++ {
 			first, second, third := b.getRows(0, y, region)

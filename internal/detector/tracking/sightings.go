@@ -80,7 +80,7 @@ func LocateObjects(spec *cluster.CameraSpec, detections []detector.Detection, is
 		detection.Zone = findZone(detection.Box, 0)
 		isAtEdge := detection.Zone == NoZone && findZone(detection.Box, edgeMargin*detection.Box[3]) != NoZone
 		isWeak := spec.Detector == cluster.DetectorInference && detection.Zone != NoZone &&
-			detection.Confidence < getMinConfidence(spec, detection.HasChanged)
+			(detection.IsUnconfirmed || detection.Confidence < getMinConfidence(spec, detection.HasChanged))
 		sightings = append(sightings, Sighting{Detection: detection, IsUncertain: isAtEdge || isWeak})
 	}
 	return sightings
