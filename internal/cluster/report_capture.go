@@ -32,6 +32,21 @@ type CaptureReport struct {
 	SlowRecordNodes []string `cbor:"SlowRecordNodes"`
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.
 	UnreachableRecordNodes []string `cbor:"UnreachableRecordNodes,omitempty"`
+	// Devices omits the devices whose counts are zero.
+	Devices DeviceContentions `cbor:"Devices,omitempty"`
+}
+
+// DeviceContentions is keyed by the host and port of the devices' stream URLs.
+type DeviceContentions map[string]DeviceContention
+
+// DeviceContention counts what waits for one device, at one capture node or at all.
+type DeviceContention struct {
+	// ClaimCount main streams of owners are refused for a session limit, and ask other sessions to yield.
+	ClaimCount int `cbor:"1,keyasint,omitempty"`
+	// RejectedLoginCount is the number of credentials that are rejected and will be tried again.
+	RejectedLoginCount int `cbor:"2,keyasint,omitempty"`
+	// WaitingNodeCount nodes have a handshake that the device has begun to answer and is slow to finish.
+	WaitingNodeCount int `cbor:"3,keyasint,omitempty"`
 }
 
 // MaxTimelyDelay is the ReceiveDelay up to which a session is timely.

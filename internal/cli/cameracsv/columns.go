@@ -46,8 +46,7 @@ var columns = []column{
 	newTextColumn("sub_url", func(c *fields) *string { return &c.SubURL }, "substream", "substreamurl"),
 	newTextColumn(usernameColumn, func(c *fields) *string { return &c.Username }, "user"),
 	{name: passwordColumn, parse: parsePassword},
-	newNumberColumn("bitrate_mbps", math.SmallestNonzeroFloat64, 100_000,
-		func(c *fields) *float64 { return &c.BitrateMbps }, "bitrate", "bitratembits"),
+	newBitrateColumn(unitMbps),
 	newTextColumn("priority", func(c *fields) *string { return &c.Priority }),
 	newTextColumn("detector", func(c *fields) *string { return &c.Detector }),
 	{name: "zones", parse: parseZones, format: func(c *fields) string { return formatList(c.Zones) }},
@@ -77,7 +76,6 @@ var (
 	// groupedNumber could have a thousands separator or a decimal comma.
 	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}$`)
 	daySuffix     = regexp.MustCompile(`(?i)\s*(d|days?)$`)
-	megabitSuffix = regexp.MustCompile(`(?i)\s*(mbps|mbit/s)$`)
 )
 
 func newTextColumn(name string, getField func(*fields) *string, aliases ...string) column {
@@ -119,21 +117,11 @@ func newNumberColumn[T int | float64](name string, minimum, maximum float64, get
 		if text == "" {
 			return nil
 		}
-		if strings.HasSuffix(name, "_mbps") {
-			text = megabitSuffix.ReplaceAllString(text, "")
-		}
 		_, isInteger := any(T(0)).(int)
-		if groupedNumber.MatchString(text) || isInteger && groupedNumber.MatchString(strings.Replace(text, ".", ",", 1)) {
-			return errors.New("its separator could mark thousands or decimals: write it without a thousands separator and " +
-				"with at most two decimals")
-		}
-		value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-		switch {
-		case err == nil && value == 0 && minimum > 0:
-			return errors.New("use a number above 0, or leave it empty for the default")
-		case err != nil || math.IsNaN(value) || value < minimum || value > maximum:
-			return fmt.Errorf("use a number between 0 and %g", maximum)
-		case float64(T(value)) != value:
+		value, err := parseNumber(text, minimum, maximum, isInteger)
+		if err != nil {
+			return err
+		} else if float64(T(value)) != value {
 			return errors.New("use a whole number")
 		}
 		*getField(camera) = T(value)
@@ -144,6 +132,22 @@ func newNumberColumn[T int | float64](name string, minimum, maximum float64, get
 		}
 		return strconv.FormatFloat(float64(*getField(camera)), 'f', -1, 64)
 	}}
+}
+
+// parseNumber accepts a decimal comma. isUsuallyWhole makes a point before three digits ambiguous too.
+func parseNumber(text string, minimum, maximum float64, isUsuallyWhole bool) (float64, error) {
+	if groupedNumber.MatchString(text) || isUsuallyWhole && groupedNumber.MatchString(strings.Replace(text, ".", ",", 1)) {
+		return 0, errors.New("its separator could mark thousands or decimals: write it without a thousands separator and " +
+			"with at most two decimals")
+	}
+	value, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	switch {
+	case err == nil && value == 0 && minimum > 0:
+		return 0, errors.New("use a number above 0, or leave it empty for the default")
+	case err != nil || math.IsNaN(value) || value < minimum || value > maximum:
+		return 0, fmt.Errorf("use a number between 0 and %g", maximum)
+	}
+	return value, nil
 }
 
 func parseIntraRefresh(camera *fields, text string) error {

@@ -7,6 +7,9 @@ import (
 	"unicode"
 )
 
+// columnUnits has the units of the columns whose names differ by one letter from those of other units.
+var columnUnits = map[string]string{bitrateColumn: "Mbit/s", "dwell_ms": "milliseconds"}
+
 // normalizeName makes "Main URL", "main-url" and "MainUrl" equal.
 func normalizeName(name string) string {
 	return strings.Map(func(character rune) rune {
@@ -19,6 +22,9 @@ func normalizeName(name string) string {
 
 // findColumn returns nil for an unknown name.
 func findColumn(name string) *column {
+	if bitrate := findBitrateColumn(name); bitrate != nil {
+		return bitrate
+	}
 	name = normalizeName(name)
 	for index, candidate := range columns {
 		if name == normalizeName(candidate.name) || slices.Contains(candidate.aliases, name) {
@@ -81,6 +87,9 @@ func (h header) checkColumns(rows []row) (ignored []string, err error) {
 		case known != nil && h.findIndex(known.name) != index:
 			return nil, newError("column %s is also %s: remove one", formatColumn(h.findIndex(known.name)+1), known.name)
 		case known != nil:
+		case columnUnits[similar] != "":
+			return nil, newError("it is no camera field: convert its values to %s and rename it to %s, or rename it to "+
+				"something else to have it ignored", columnUnits[similar], similar)
 		case similar != "":
 			return nil, newError("it is no camera field: rename it to %s, or to something else to have it ignored", similar)
 		case h.findIndex("sub_url") < 0 && slices.ContainsFunc(rows, hasURL):

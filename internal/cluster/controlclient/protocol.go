@@ -232,6 +232,8 @@ type HeartbeatReply struct {
 	HasSuccessor  bool       `cbor:"HasSuccessor,omitempty"`
 	// MedianLateShare is the lower median of the capture nodes' CaptureReport.LateShare.
 	MedianLateShare float64 `cbor:"MedianLateShare,omitempty"`
+	// Devices has the sums over all capture nodes, for the devices that this node has reported and those with a claim.
+	Devices cluster.DeviceContentions `cbor:"Devices,omitempty"`
 	// SlowMachine needs its CPU and link for its own video, so capture nodes prefer other machines' record nodes.
 	SlowMachine string `cbor:"SlowMachine,omitempty"`
 	// IsDiskSpaceShort tells capture nodes that no space is spare for video above the cameras' rate contracts.

@@ -23,6 +23,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/videolog"
 )
@@ -68,6 +69,7 @@ type controlClient interface {
 	HasClusterVersion(version int) bool
 	GetSlowMachine() string
 	GetMedianLateShare() float64
+	GetDeviceContentions() cluster.DeviceContentions
 	IsDiskSpaceShort() bool
 	Subscribe() *controlclient.Subscription
 }
@@ -95,6 +97,7 @@ type services struct {
 	importer   *importer
 	pauses     pauseDetector
 	peers      peerComparison
+	devices    device.Registry
 	gate       tickGate
 	budget     memoryBudget
 	counters   *counters

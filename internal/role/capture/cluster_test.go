@@ -287,6 +287,8 @@ func (c *testControl) CommitSeal(ctx context.Context, _ string, number uint32, s
 
 func (c *testControl) HasClusterVersion(int) bool { return true }
 
+func (c *testControl) GetDeviceContentions() cluster.DeviceContentions { return nil }
+
 func (c *testControl) GetMedianLateShare() float64 {
 	if c.arePeersLate.Load() && !c.isPartitioned.Load() {
 		return 1

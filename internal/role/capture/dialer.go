@@ -6,6 +6,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
@@ -38,12 +39,29 @@ func (d *dialer) useConfiguredCredentials() {
 	d.credentials.Store(&configured)
 }
 
+// openDeviceStream registers a client with its device, and gives options that device's budget.
+func (d *dialer) openDeviceStream(options *rtsp.Options, getRank func() device.Rank) *device.Stream {
+	source := streamSource{url: options.URL, tlsFingerprint: options.TLSFingerprint}
+	stream := d.devices.OpenStream(device.StreamOptions{
+		Address: rtsp.GetDeviceAddress(source.url), Camera: d.assignment.id, GetRank: getRank,
+		IsAtSessionLimit: func(ctx context.Context, budget rtsp.Budget) bool {
+			probe := d.buildClientOptions(streamSource{source.url, source.tlsFingerprint, *d.credentials.Load()})
+			probe.Budget = budget
+			return rtsp.IsAtSessionLimit(ctx, probe)
+		},
+	})
+	options.Budget = stream
+	return stream
+}
+
 // dialCamera connects with the credentials in use, and with the pending ones if the camera rejects those.
-func (d *dialer) dialCamera(ctx context.Context, client *rtsp.Client) (*rtsp.Session, error) {
+func (d *dialer) dialCamera(ctx context.Context, client *rtsp.Client, stream *device.Stream) (*rtsp.Session, error) {
 	d.arbiter.waitForYieldEnd(ctx)
+	stream.WaitForClaims(ctx)
 	for {
 		inUse := d.credentials.Load()
 		client.SetCredentials(inUse.username, inUse.password)
+		stream.SetCredentials(inUse.username, inUse.password)
 		session, err := client.Dial(ctx)
 		if err == nil || rtsp.GetCause(err) != cluster.CauseAuthenticationFailed || *inUse == d.getConfiguredCredentials() {
 			return session, err
@@ -55,7 +73,11 @@ func (d *dialer) dialCamera(ctx context.Context, client *rtsp.Client) (*rtsp.Ses
 // verifyCredentials repeats the handshake with the pending credentials of source until they are in use. It plays no
 // video, and the client backs off after a rejection.
 func (d *dialer) verifyCredentials(ctx context.Context, source streamSource) {
-	client := rtsp.NewClient(d.buildClientOptions(source))
+	options := d.buildClientOptions(source)
+	stream := d.openDeviceStream(&options, func() device.Rank { return device.RankRequired })
+	defer stream.Close()
+	stream.SetCredentials(options.Username, options.Password)
+	client := rtsp.NewClient(options)
 	defer client.Close()
 	for d.hasPendingCredentials() {
 		if session, err := client.Dial(ctx); err == nil {

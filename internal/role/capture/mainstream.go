@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/livefeed"
 	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/mediaclock"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
@@ -38,6 +39,7 @@ type mainStream struct {
 // mainSource is the state of a mainStream for its current URL.
 type mainSource struct {
 	client       *rtsp.Client
+	stream       *device.Stream
 	sessionClock *mediaclock.Session
 	session      *rtspSession
 	refusedSince clock.Time
@@ -52,7 +54,9 @@ func (m *mainStream) run(ctx context.Context, source streamSource) {
 	options.CameraClock, options.IsWatched, options.IsRecording = &m.dialer.cameraClock, m.feed.HasViewers, true
 	options.GetRefreshMode, options.OnCorruption = m.assignment.getRefreshMode, m.recordCorruption
 	options.CanMarkFrames = func() bool { return m.control.HasClusterVersion(cluster.FormatVersion3) }
-	m.source = mainSource{client: rtsp.NewClient(options)}
+	stream := m.dialer.openDeviceStream(&options, m.arbiter.getMainStreamRank)
+	defer stream.Close()
+	m.source = mainSource{client: rtsp.NewClient(options), stream: stream}
 	defer m.source.client.Close()
 	m.reception.state.update(func(state *receptionState) { state.client = m.source.client })
 	if m.reception.segmenter.getReceivedUntil() != 0 {
@@ -75,8 +79,9 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 	if ctx.Err() != nil {
 		return false
 	}
-	if errors.Is(err, errMainStreamYielded) {
-		m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: errMainStreamYielded.Error()})
+	m.source.stream.EndAttempt(err)
+	if errors.Is(err, errMainStreamYielded) || errors.Is(err, device.ErrYielded) {
+		m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: err.Error()})
 		return false
 	}
 	return m.recordFailure(err, isResuming)
@@ -125,7 +130,7 @@ func (m *mainStream) mayOtherNodeHaveSession(refusal error) bool {
 }
 
 func (m *mainStream) runSession(ctx context.Context) error {
-	session, err := m.dialer.dialCamera(ctx, m.source.client)
+	session, err := m.dialer.dialCamera(ctx, m.source.client, m.source.stream)
 	if err != nil {
 		return err
 	}
@@ -146,6 +151,9 @@ func (m *mainStream) runSession(ctx context.Context) error {
 		m.gate.waitIfOverdue()
 		if m.arbiter.shouldYieldMainStream() {
 			return errMainStreamYielded
+		}
+		if err := m.source.stream.ObserveFrame(); err != nil {
+			return err
 		}
 		if sessionClock := m.source.client.GetSessionClock(); sessionClock != m.source.sessionClock {
 			m.reception.state.update(func(state *receptionState) { state.isRefused = false })

@@ -8,6 +8,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -118,12 +119,41 @@ func (a *sessionArbiter) checkSubstreamYield() error {
 // shouldYieldMainStream is called for each main-stream frame. A standby yields that session only if it has no substream
 // session to yield, and the owner's log is current.
 func (a *sessionArbiter) shouldYieldMainStream() bool {
-	if !a.assignment.isStandby() || a.local.isResponsible() || a.hasHadThirdSession.Load() || !rtsp.MayBeSessionLimit(a.sub.getFailure()) {
+	return a.assignment.isStandby() && !a.hasHadThirdSession.Load() && rtsp.MayBeSessionLimit(a.sub.getFailure()) &&
+		a.isMainStreamRedundant() && a.mainStreamYield.isDue(time.Now())
+}
+
+// isMainStreamRedundant reports whether this node is the standby of an owner whose log is current.
+func (a *sessionArbiter) isMainStreamRedundant() bool {
+	if !a.assignment.isStandby() || a.local.isResponsible() {
 		return false
 	}
 	owner := a.follower.getProgress(a.assignment.getCamera().Owner)
 	return !owner.isSilent && !owner.hasStopped && !owner.isOffline &&
-		a.env.Clock.Now().Sub(owner.acknowledgedUntil) <= a.getMaxWriterLag() && a.mainStreamYield.isDue(time.Now())
+		a.env.Clock.Now().Sub(owner.acknowledgedUntil) <= a.getMaxWriterLag()
+}
+
+// getMainStreamRank and getSubstreamRank order the sessions of all cameras that share a device.
+func (a *sessionArbiter) getMainStreamRank() device.Rank {
+	switch {
+	case a.assignment.isOwner():
+		return device.RankRecording
+	case a.isMainStreamRedundant():
+		return device.RankStandby
+	default:
+		return device.RankRequired
+	}
+}
+
+func (a *sessionArbiter) getSubstreamRank() device.Rank {
+	switch {
+	case !a.assignment.isOwner() && !a.local.isResponsible():
+		return device.RankStandby
+	case a.assignment.getCamera().Spec.Priority.Weight() == 1:
+		return device.RankAnalysis
+	default:
+		return device.RankPriorityAnalysis
+	}
 }
 
 // isMainStreamYielded reports whether a standby lacks video only because it has yielded its session, or is reconnecting.

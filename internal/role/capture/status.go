@@ -55,6 +55,7 @@ func (s *supervisor) updateReport(pipelines []*pipeline, now clock.Time) {
 		Sessions:               s.listSessionReports(pipelines, now),
 		SlowRecordNodes:        links.SlowNodes,
 		UnreachableRecordNodes: links.UnreachableNodes,
+		Devices:                s.devices.ExchangeContentions(s.control.GetDeviceContentions()),
 	}
 	var longestWait time.Duration
 	var lastAcknowledgement clock.Time

@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/livefeed"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -65,6 +66,8 @@ func (s *substream) run(ctx context.Context, source streamSource) {
 	options.SamplingInterval, options.GetSamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase
 	options.CameraClock, options.IsWatched = &s.dialer.cameraClock, s.feed.HasViewers
 	options.OnDiscard, options.GetRefreshMode = lane.CountDiscardedFrame, s.dialer.assignment.getRefreshMode
+	stream := s.dialer.openDeviceStream(&options, s.arbiter.getSubstreamRank)
+	defer stream.Close()
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	s.reception.state.update(func(state *substreamState) { state.client = client })
@@ -72,13 +75,16 @@ func (s *substream) run(ctx context.Context, source streamSource) {
 	var repeats repeatFilter
 	repeatAttempts(ctx, func() {
 		if !s.arbiter.shouldPostponeSubstream() {
-			s.reception.setError(s.runSession(ctx, client, lane, &repeats))
+			err := s.runSession(ctx, client, stream, lane, &repeats)
+			stream.EndAttempt(err)
+			s.reception.setError(err)
 		}
 	})
 }
 
-func (s *substream) runSession(ctx context.Context, client *rtsp.Client, lane *analysis.Lane, repeats *repeatFilter) error {
-	session, err := s.dialer.dialCamera(ctx, client)
+func (s *substream) runSession(ctx context.Context, client *rtsp.Client, stream *device.Stream, lane *analysis.Lane,
+	repeats *repeatFilter) error {
+	session, err := s.dialer.dialCamera(ctx, client, stream)
 	if err != nil {
 		return err
 	}
@@ -90,7 +96,7 @@ func (s *substream) runSession(ctx context.Context, client *rtsp.Client, lane *a
 		s.reception.setError(nil)
 		firstArrival = cmp.Or(firstArrival, s.env.Clock.Now())
 		s.arbiter.observeConcurrentSessions(firstArrival)
-		if err := s.arbiter.checkSubstreamYield(); err != nil {
+		if err := cmp.Or(s.arbiter.checkSubstreamYield(), stream.ObserveFrame()); err != nil {
 			return err
 		}
 		if repeats.acceptFrame(frame, s.env.Clock.Now()) {

@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
@@ -100,7 +101,8 @@ func TestStandbyOpensNoSessionOfEitherStreamDuringAYield(t *testing.T) {
 		})
 		client := rtsp.NewClient(standby.buildClientOptions(streamSource{url: source.MainURL}))
 		defer client.Close()
-		session, err := standby.dialer.dialCamera(t.Context(), client)
+		session, err := standby.dialer.dialCamera(t.Context(), client,
+			standby.devices.OpenStream(device.StreamOptions{}))
 		require.NoError(t, err)
 		session.Close()
 		require.GreaterOrEqual(t, time.Since(start), 2*yieldDuration, "the wait before the yield, and the yield")

@@ -80,6 +80,7 @@ type monitor struct {
 	samplingShare      float64
 	slowMachine        string
 	medianLateShare    float64
+	devices            deviceTotals
 	checkedAt          time.Time
 	inboundLinks       []*inboundLink
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
@@ -234,6 +235,7 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	if health.role == cluster.RoleCapture {
 		reply.SamplingShare, reply.SlowMachine = m.samplingShare, m.slowMachine
 		reply.IsDiskSpaceShort, reply.MedianLateShare = m.isDiskSpaceShort.Load(), m.medianLateShare
+		reply.Devices = m.devices.buildReply(heartbeat.Report.Capture)
 		reply.HasSuccessor = !m.hasPlanned ||
 			slices.ContainsFunc(m.successors, func(name string) bool { return name != heartbeat.Name })
 	}

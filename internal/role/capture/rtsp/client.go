@@ -63,6 +63,9 @@ type Options struct {
 	// IsWatched, unless nil, reports whether every frame is urgent, because somebody watches the stream live.
 	IsWatched func() bool
 
+	// Budget, unless nil, is shared with the other clients of the same device.
+	Budget Budget
+
 	// DialSocket replaces dialTCP in tests on a virtual clock.
 	DialSocket func(ctx context.Context, address string) (Socket, error)
 }
@@ -97,7 +100,9 @@ func NewClient(options Options) *Client {
 	if options.Clock == nil {
 		options.Clock = clock.New()
 	}
-	return &Client{options: options, mapper: mediaclock.Mapper{CameraClock: options.CameraClock}}
+	return &Client{
+		options: options, mapper: mediaclock.Mapper{CameraClock: options.CameraClock}, dialer: dialer{hosts: newHostDialer()},
+	}
 }
 
 // Dial runs the handshake up to SETUP, for at most DialTimeout. After the camera rejects the credentials,
@@ -192,12 +197,18 @@ func (c *Client) runReceiver(ctx context.Context, active *receiver, handler Fram
 		c.closeSuspended()
 	}
 	c.forcesGetParameter = active.needsGetParameter(time.Now())
+	c.dialer.setsUpAllTracks = active.hasOtherTracks != active.mayNeedOtherTracks(err)
 	if errors.Is(err, errSilent) && c.suspended == nil {
 		c.suspended, c.suspendedAt = active, time.Now()
 		return err
 	}
 	active.release()
 	return err
+}
+
+// mayNeedOtherTracks reports whether a session that has ended with err could have failed because of its choice of tracks.
+func (r *receiver) mayNeedOtherTracks(err error) bool {
+	return r.packetCount == 0 && len(r.track.otherControls) > 0 && !errors.Is(err, errResumed) && !errors.Is(err, errSessionLimit)
 }
 
 // pollSuspended returns errResumed if the suspended connection has video, and nil otherwise.

@@ -136,7 +136,7 @@ func TestFramesBufferedUntilSessionEndCloseTheSuspendedSession(t *testing.T) {
 		client := NewClient(options)
 		defer client.Close()
 		openReceiver := func() *receiver {
-			negotiated, err := negotiateStream(t.Context(), client.options)
+			negotiated, err := negotiateStream(t.Context(), newHandshake(client.options, nil))
 			require.NoError(t, err)
 			return client.createReceiver(negotiated)
 		}

@@ -30,6 +30,9 @@ type connection struct {
 	sessionID     string
 	requestCount  int
 	hasResponse   bool
+	// observeResponse and beginLogin belong to the handshake. beginLogin is nil once credentials have been sent.
+	observeResponse func()
+	beginLogin      func() (finish func(error), err error)
 	// unknownByteCount counts the bytes that have been skipped since the last message.
 	unknownByteCount int
 
@@ -113,8 +116,16 @@ func (c *connection) isFinalResponse(reply *response) bool {
 }
 
 // roundTrip sends a request and waits for its response, answering authentication challenges.
-func (c *connection) roundTrip(method base.Method, url *base.URL, header base.Header) (*response, error) {
+func (c *connection) roundTrip(method base.Method, url *base.URL, header base.Header) (reply *response, err error) {
 	for challengeCount := 0; ; challengeCount++ {
+		if beginLogin := c.beginLogin; beginLogin != nil && c.authenticator.scheme != schemeNone {
+			c.beginLogin = nil
+			finish, loginErr := beginLogin()
+			if loginErr != nil {
+				return nil, loginErr
+			}
+			defer func() { finish(getLoginError(method, reply, err)) }()
+		}
 		if err := c.sendRequest(method, url, header); err != nil {
 			return nil, fmt.Errorf("send %s: %w", method, err)
 		}
@@ -122,9 +133,22 @@ func (c *connection) roundTrip(method base.Method, url *base.URL, header base.He
 		if err != nil {
 			return nil, fmt.Errorf("wait for the response to %s: %w", method, err)
 		}
+		c.observeResponse()
 		if !c.acceptChallenge(reply, challengeCount) {
 			return reply, nil
 		}
+	}
+}
+
+// getLoginError returns nil if the result of a roundTrip with credentials shows that the camera accepts them.
+func getLoginError(method base.Method, reply *response, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case reply.status == base.StatusUnauthorized:
+		return &loginError{error: checkStatus(method, reply)}
+	default:
+		return checkStatus(method, reply)
 	}
 }
 

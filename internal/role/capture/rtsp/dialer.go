@@ -13,7 +13,7 @@ import (
 const (
 	// DialTimeout is the longest that Client.Dial blocks.
 	DialTimeout = 600 * time.Millisecond
-	// slowHandshakeTimeout limits the one handshake per client that continues after Dial has returned.
+	// slowHandshakeTimeout limits each response in the one handshake per client that continues after Dial has returned.
 	slowHandshakeTimeout = time.Minute
 
 	minAuthenticationBackoff = 2 * time.Second
@@ -29,18 +29,22 @@ type dialResult struct {
 type dialAttempt struct {
 	result chan dialResult
 	cancel context.CancelFunc
-	start  time.Time
+	*handshake
 }
 
-func startDialAttempt(options Options) dialAttempt {
-	ctx, cancel := context.WithTimeout(context.Background(), slowHandshakeTimeout)
+func (d *dialer) startAttempt(options Options) dialAttempt {
+	parameters := newHandshake(options, d.hosts)
+	parameters.setsUpAllTracks = d.setsUpAllTracks
+	ctx, cancel := context.WithCancel(context.Background())
+	parameters.responseTimer = time.AfterFunc(slowHandshakeTimeout, cancel)
 	result := make(chan dialResult, 1)
 	go func() {
 		defer cancel()
-		negotiated, err := negotiateStream(ctx, options)
+		defer parameters.responseTimer.Stop()
+		negotiated, err := negotiateStream(ctx, parameters)
 		result <- dialResult{negotiated, err}
 	}()
-	return dialAttempt{result: result, cancel: cancel, start: time.Now()}
+	return dialAttempt{result: result, cancel: cancel, handshake: parameters}
 }
 
 // abort cancels the handshake and waits for its goroutine.
@@ -56,8 +60,12 @@ func (a *dialAttempt) abort() {
 }
 
 // dialer gives every dial a fresh socket and a short timeout, so that a camera that returns is found at
-// once. The oldest unfinished handshake continues in the background, so that a slow camera connects too.
+// once. The oldest unfinished handshake continues in the background, so that a slow camera connects too. Once the
+// camera has answered in that one, further sockets only lengthen its queue, so they need Options.Budget's consent.
 type dialer struct {
+	hosts *hostDialer
+	// setsUpAllTracks alternates while sessions get no video packet.
+	setsUpAllTracks   bool
 	slowAttempt       dialAttempt
 	authenticationErr error
 	delays            *backoff.ExponentialBackOff // nil until the camera rejects the credentials
@@ -68,8 +76,14 @@ func (d *dialer) dial(ctx context.Context, options Options) (*negotiation, error
 	if time.Now().Before(d.retryAt) {
 		return nil, d.authenticationErr
 	}
+	if options.Budget != nil {
+		if err := options.Budget.CheckLogin(options.Username, options.Password); err != nil {
+			return nil, err
+		}
+	}
 	result := d.awaitResult(ctx, options)
 	switch {
+	case isLoginDeferred(result.err):
 	case result.err == nil:
 		d.slowAttempt.abort()
 		d.delays = nil
@@ -85,8 +99,9 @@ func (d *dialer) dial(ctx context.Context, options Options) (*negotiation, error
 
 func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
 	var attempt dialAttempt
-	if len(d.slowAttempt.result) == 0 {
-		attempt = startDialAttempt(options)
+	if len(d.slowAttempt.result) == 0 && (d.slowAttempt.result == nil || !d.slowAttempt.isAnswered.Load() ||
+		options.Budget == nil || options.Budget.AllowExtraHandshake()) {
+		attempt = d.startAttempt(options)
 	}
 	defer attempt.abort()
 	timeout := time.After(DialTimeout)
@@ -94,6 +109,9 @@ func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
 		select {
 		case result := <-attempt.result:
 			attempt = dialAttempt{}
+			if result.err == nil && options.Budget != nil {
+				options.Budget.ObserveTimelyHandshake()
+			}
 			return result
 		case result := <-d.slowAttempt.result:
 			d.slowAttempt = dialAttempt{}
@@ -101,17 +119,25 @@ func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
 				return result
 			}
 			if attempt.result == nil {
-				attempt = startDialAttempt(options)
+				attempt = d.startAttempt(options)
 			}
 		case <-timeout:
 			if d.slowAttempt.result == nil {
 				d.slowAttempt, attempt = attempt, dialAttempt{}
 			}
-			return dialResult{err: newError(cluster.CauseCameraUnreachable,
-				"camera has not completed the RTSP handshake for %v, of at most %v: check its address, port and network",
-				time.Since(d.slowAttempt.start).Round(time.Second), slowHandshakeTimeout)}
+			return dialResult{err: d.slowAttempt.describeDelay()}
 		case <-ctx.Done():
 			return dialResult{err: ctx.Err()}
 		}
 	}
+}
+
+func (a *dialAttempt) describeDelay() error {
+	age := time.Since(a.start).Round(time.Second)
+	if a.isResolving.Load() {
+		return newError(cluster.CauseCameraUnreachable,
+			"the DNS lookup of the camera's name has had no answer for %v: check the capture node's DNS servers", age)
+	}
+	return newError(cluster.CauseCameraUnreachable,
+		"camera has not completed the RTSP handshake for %v: check its address, port and network", age)
 }

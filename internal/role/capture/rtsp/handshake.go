@@ -29,12 +29,13 @@ type negotiation struct {
 	sessionTimeout time.Duration
 	publicMethods  string
 	// transport is the Transport header of the response to SETUP.
-	transport string
+	transport      string
+	hasOtherTracks bool // that are set up
 }
 
 // negotiateStream runs the handshake up to SETUP. Credentials go only to the configured host and port.
-func negotiateStream(ctx context.Context, options Options) (*negotiation, error) {
-	configured, err := base.ParseURL(options.URL)
+func negotiateStream(ctx context.Context, attempt *handshake) (*negotiation, error) {
+	configured, err := base.ParseURL(attempt.URL)
 	if err != nil || configured.Hostname() == "" { // err would quote the URL, which may hold a secret.
 		return nil, newError(cluster.CauseUnsupportedStream,
 			"stream URL is invalid: use rtsp://HOST[:PORT]/PATH or rtsps://HOST[:PORT]/PATH")
@@ -43,9 +44,9 @@ func negotiateStream(ctx context.Context, options Options) (*negotiation, error)
 	for range maxRedirectCount + 1 {
 		var credentials authenticator
 		if strings.EqualFold(getAddress(target), getAddress(configured)) {
-			credentials = authenticator{username: options.Username, password: options.Password}
+			credentials = authenticator{username: attempt.Username, password: attempt.Password}
 		}
-		result, location, err := negotiateWithHost(ctx, target, credentials, options)
+		result, location, err := negotiateWithHost(ctx, target, credentials, attempt)
 		if location == "" {
 			return result, err
 		}
@@ -61,23 +62,25 @@ func negotiateStream(ctx context.Context, options Options) (*negotiation, error)
 }
 
 // negotiateWithHost returns either a result, the location of a redirect, or an error.
-func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, options Options) (*negotiation,
+func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, attempt *handshake) (*negotiation,
 	string, error) {
-	if options.DialSocket == nil {
-		options.DialSocket = dialTCP
-	}
-	socket, err := options.DialSocket(ctx, getAddress(target))
+	socket, err := attempt.dialSocket(ctx, getAddress(target))
 	if err != nil {
 		return nil, "", err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	result := &negotiation{connection: &connection{socket: socket, conn: socket, authenticator: credentials}}
+	result.observeResponse = attempt.observeResponse
+	result.beginLogin = func() (func(error), error) { return attempt.beginLogin(ctx) }
 	if target.Scheme == "rtsps" {
-		result.conn, err = startTLS(ctx, socket, target.Hostname(), options.TLSFingerprint)
+		result.conn, err = startTLS(ctx, socket, target.Hostname(), attempt.TLSFingerprint)
 	}
 	var location string
 	if err == nil {
 		location, err = result.exchangeRequests(target)
+	}
+	if err == nil && attempt.setsUpAllTracks {
+		err = result.setUpOtherTracks()
 	}
 	if !stopClosing() {
 		location, err = "", newError(cluster.CauseCameraUnreachable, "camera at %s did not finish the handshake: %w",
@@ -112,11 +115,33 @@ func (n *negotiation) exchangeRequests(target *base.URL) (location string, err e
 	return "", n.setUpTrack()
 }
 
-func (n *negotiation) setUpTrack() error {
-	trackURL, err := description.Media{Control: n.track.control}.URL(n.controlURL)
-	if err != nil || trackURL == nil {
-		trackURL = n.controlURL
+func (n *negotiation) buildTrackURL(control string) *base.URL {
+	if trackURL, err := (description.Media{Control: control}).URL(n.controlURL); err == nil && trackURL != nil {
+		return trackURL
 	}
+	return n.controlURL
+}
+
+// setUpOtherTracks is for a server that plays nothing unless its audio or metadata is set up too. The receiver discards
+// their packets. A refusal is no error, since the video may play without that track.
+func (n *negotiation) setUpOtherTracks() error {
+	if _, isUDP := n.conn.(*udpSocket); isUDP {
+		return nil
+	}
+	for index, control := range n.track.otherControls {
+		channel := n.videoChannel + 2*(index+1)
+		if _, err := n.roundTrip(base.Setup, n.buildTrackURL(control), base.Header{
+			"Transport": {fmt.Sprintf("RTP/AVP/TCP;unicast;interleaved=%d-%d", channel, channel+1)},
+		}); err != nil {
+			return err
+		}
+		n.hasOtherTracks = true
+	}
+	return nil
+}
+
+func (n *negotiation) setUpTrack() error {
+	trackURL := n.buildTrackURL(n.track.control)
 	reply, err := n.roundTrip(base.Setup, trackURL, base.Header{"Transport": {"RTP/AVP/TCP;unicast;interleaved=0-1"}})
 	// UDP would bypass TLS.
 	if err == nil && reply.status == base.StatusUnsupportedTransport && trackURL.Scheme == "rtsp" {
@@ -181,6 +206,15 @@ func resolveURL(origin *base.URL, reference string) *base.URL {
 		return nil
 	}
 	return (*base.URL)(resolved).CloneWithoutCredentials()
+}
+
+// GetDeviceAddress returns the host and port of a stream URL in lower case, or "" if it is invalid.
+func GetDeviceAddress(streamURL string) string {
+	parsed, err := base.ParseURL(streamURL)
+	if err != nil {
+		return ""
+	}
+	return strings.ToLower(getAddress(parsed))
 }
 
 func getAddress(target *base.URL) string {

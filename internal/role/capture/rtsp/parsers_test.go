@@ -201,7 +201,7 @@ func TestSloppyResponse(t *testing.T) {
 	video, err := findVideoTrack(parsed.response.body)
 	require.NoError(t, err)
 	require.Equal(t,
-		track{codec: media.H264, payloadType: 97, clockRate: 90000, control: "v",
+		track{codec: media.H264, payloadType: 97, clockRate: 90000, control: "v", otherControls: []string{"a"},
 			parameterSets: [][]byte{{0x67, 0x42}, {0x68, 0xce}}}, video)
 }
 

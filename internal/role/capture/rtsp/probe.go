@@ -17,6 +17,8 @@ const (
 	// A probe measures from a keyframe to the first keyframe after minProbeDuration, or for maxProbeDuration.
 	minProbeDuration = 900 * time.Millisecond
 	maxProbeDuration = 3 * time.Second
+	// probePlayDuration is the wait for the refusal of a device that counts its sessions at PLAY.
+	probePlayDuration = 500 * time.Millisecond
 )
 
 // StreamInfo is what Probe measured.
@@ -32,17 +34,17 @@ type StreamInfo struct {
 func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
-	negotiated, err := negotiateStream(ctx, options)
+	isCorrupt := false
+	options.OnCorruption = func() { isCorrupt = true }
+	client := NewClient(options)
+	defer client.Close()
+	session, err := client.dialOnce(ctx)
 	if err != nil {
 		return StreamInfo{}, err
 	}
-	isCorrupt := false
-	options.OnCorruption = func() { isCorrupt = true }
-	session := Session{client: NewClient(options), negotiated: negotiated}
-	defer session.client.Close()
 	var info StreamInfo
 	var frameCount, byteCount int
-	err = session.Run(ctx, func(frame media.Frame, _ cluster.GapCause) error {
+	measureFrame := func(frame media.Frame, _ cluster.GapCause) error {
 		if frameCount == 0 {
 			format := bitstream.ParseFormat(frame.Parameters.Codec, frame.Parameters.SPS)
 			info = StreamInfo{Codec: frame.Parameters.Codec, Width: format.Width, Height: format.Height, Keyframe: frame}
@@ -57,7 +59,12 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 		}
 		frameCount, byteCount = frameCount+1, byteCount+len(frame.Data)
 		return nil
-	})
+	}
+	if err = session.Run(ctx, measureFrame); client.dialer.setsUpAllTracks && ctx.Err() == nil {
+		if second, dialErr := client.dialOnce(ctx); dialErr == nil {
+			err = second.Run(ctx, measureFrame)
+		}
+	}
 	switch {
 	case frameCount > 0:
 		return info, nil
@@ -71,4 +78,28 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 	default:
 		return info, err
 	}
+}
+
+// dialOnce runs one handshake for as long as ctx allows.
+func (c *Client) dialOnce(ctx context.Context) (*Session, error) {
+	attempt := newHandshake(c.options, c.dialer.hosts)
+	attempt.setsUpAllTracks = c.dialer.setsUpAllTracks
+	negotiated, err := negotiateStream(ctx, attempt)
+	return &Session{client: c, negotiated: negotiated}, err
+}
+
+// IsAtSessionLimit reports whether the device refuses another session of the stream for its limit. It ends a session
+// that it gets at the first frame, or after probePlayDuration.
+func IsAtSessionLimit(ctx context.Context, options Options) bool {
+	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
+	defer cancel()
+	client := NewClient(options)
+	defer client.Close()
+	session, err := client.dialOnce(ctx)
+	if err == nil {
+		playContext, stopPlaying := context.WithTimeout(ctx, probePlayDuration)
+		defer stopPlaying()
+		err = session.Run(playContext, func(media.Frame, cluster.GapCause) error { return context.Canceled })
+	}
+	return IsSessionLimit(err)
 }

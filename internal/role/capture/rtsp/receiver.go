@@ -194,7 +194,7 @@ func (r *receiver) readSocket(readSize int) (drained bool, err error) {
 func (r *receiver) processMessages(consumeVideo bool) (foundVideo bool, err error) {
 	for {
 		parsed, size, err := r.parseNextMessage()
-		if r.packetCount == 0 && len(parsed.packet) > rtpHeaderSize &&
+		if r.packetCount == 0 && !r.hasOtherTracks && len(parsed.packet) > rtpHeaderSize &&
 			int(parsed.packet[1]&^rtpMarkerFlag) == r.track.payloadType {
 			r.videoChannel = parsed.channel // Some cameras use another channel than they declare.
 		}

@@ -36,6 +36,8 @@ type scriptedCamera struct {
 	transport     string // appended to the response to SETUP
 	describeDelay time.Duration
 	refusesTCP    bool
+	// A camera with an incompletePlayStatus has three tracks. Unless all are set up, it answers PLAY so and sends nothing.
+	incompletePlayStatus int
 	// A session of a camera with needsReports ends 10 s after the latest receiver report.
 	needsReports, closesOnGetParameter bool
 	// buildUnits replaces the NAL units of a frame, and afterFrame sends more after it.
@@ -55,6 +57,7 @@ type scriptedSession struct {
 	ssrc       uint32
 	sequence   uint16
 	reportedAt atomic.Int64
+	setupCount int
 }
 
 func (c *scriptedCamera) serve(listener net.Listener) {
@@ -93,11 +96,13 @@ func (s *scriptedSession) serveRequests() {
 		}
 		status, rest := s.answerRequest(fields[0], fields[1], header)
 		_, _ = fmt.Fprintf(s.conn, "RTSP/1.0 %d X\r\nCSeq: %s\r\n%s", status, header.Get("CSeq"), cmp.Or(rest, "\r\n"))
-		if fields[0] == "PLAY" && status == 200 {
+		if fields[0] == "PLAY" && status == 200 && !s.lacksTracks() {
 			player.Go(s.sendFrames)
 		}
 	}
 }
+
+func (s *scriptedSession) lacksTracks() bool { return s.incompletePlayStatus != 0 && s.setupCount < 3 }
 
 func (s *scriptedSession) answerRequest(method, uri string, header textproto.MIMEHeader) (status int, rest string) {
 	hash := func(text string) string { return fmt.Sprintf("%x", md5.Sum([]byte(text))) }
@@ -108,10 +113,16 @@ func (s *scriptedSession) answerRequest(method, uri string, header textproto.MIM
 	case method == "DESCRIBE":
 		time.Sleep(s.describeDelay)
 		description := "v=0\r\nm=video 0 RTP/AVP 96\r\na=rtpmap:96 " + cmp.Or(s.encoding, "H264/90000") + "\r\n"
+		if s.incompletePlayStatus != 0 {
+			description += "a=control:v\r\nm=audio 0 RTP/AVP 8\r\na=control:a\r\nm=application 0 RTP/AVP 107\r\na=control:m\r\n"
+		}
 		return 200, fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(description), description)
 	case method == "SETUP" && s.refusesTCP && strings.Contains(transport, "TCP"):
 		return 461, ""
+	case method == "PLAY" && s.lacksTracks():
+		return s.incompletePlayStatus, ""
 	case method == "SETUP":
+		s.setupCount++
 		if _, ports, isUDP := strings.Cut(transport, "client_port="); isUDP {
 			s.datagrams, _ = net.Dial("udp", "127.0.0.1:"+strings.Split(ports, "-")[0])
 			transport += fmt.Sprintf(";server_port=%d", s.datagrams.LocalAddr().(*net.UDPAddr).Port)

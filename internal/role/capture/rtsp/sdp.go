@@ -10,6 +10,9 @@ import (
 	"github.com/faircam/faircam/internal/media"
 )
 
+// maxOtherTrackCount keeps the channels of all tracks within maxChannel.
+const maxOtherTrackCount = 7
+
 var codecsByName = map[string]media.Codec{"H264": media.H264, "H265": media.H265, "HEVC": media.H265}
 
 // track is the video track of a session description.
@@ -22,6 +25,8 @@ type track struct {
 	control          string
 	sessionControl   string
 	parameterSets    [][]byte
+	// otherControls are those of the description's other tracks, up to maxOtherTrackCount.
+	otherControls []string
 }
 
 // findVideoTrack returns the first H.264 or H.265 track. It reads only the lines that it needs, so a
@@ -37,6 +42,7 @@ func findVideoTrack(description string) (track, error) {
 					codec: codec, payloadType: parseLeadingInteger(payloadType, -1), parameterSets: findParameterSets(section),
 					clockRate: cmp.Or(parseLeadingInteger(clockRate, 0), videoClockRate), hasDecodingOrder: hasDecodingOrder(section),
 					control: findControl(section), sessionControl: findControl(sections[0]),
+					otherControls: listOtherControls(sections[1:], findControl(section)),
 				}, nil
 			}
 		}
@@ -60,6 +66,15 @@ func findControl(section string) string {
 		return values[0]
 	}
 	return ""
+}
+
+func listOtherControls(sections []string, videoControl string) (controls []string) {
+	for _, section := range sections {
+		if control := findControl(section); control != "" && control != videoControl && len(controls) < maxOtherTrackCount {
+			controls = append(controls, control)
+		}
+	}
+	return controls
 }
 
 func hasDecodingOrder(section string) bool {

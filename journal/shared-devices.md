@@ -1,0 +1,57 @@
+# A recorder as a shared stage
+
+## Problem
+
+Each channel was treated as a device of its own. Three reproductions on real processes lost video:
+
+| device | before | after |
+| --- | --- | --- |
+| 8 channels, 12 sessions | Substreams kept two channels unrecorded. | All recorded |
+| 16 channels, one DESCRIBE every 200 ms, reboot | 2,100 connections, and channels unrecorded after 40 s | All recorded |
+| 4 channels, lock after 7 failed logins, one password mistyped for 20 s | Locked | Not locked |
+
+The hard constraint is the opposite case. A proxy, and our simulator, serve a thousand independent cameras at one host and port, and one of them must not hurt the others.
+So no budget may act on the address alone. Each needs evidence that the device is the obstacle.
+
+## Where the budget lives
+
+| option | result |
+| --- | --- |
+| Put a device's channels on one node | Rejected on paper. A standby is elsewhere by definition, and a proxy's cameras do not fit one node. |
+| The leader grants sessions from a declared `max_sessions` | Not built. It needs a durable write for each grant, and does nothing for the undeclared limit, which is the default. |
+| A coordinator for each device, by hash | Rejected on paper: one more thing to fail over, on the path of every connection. |
+| Each node applies the budgets, and the leader sums three counts in its heartbeat replies | Chosen. Nothing is sent while no device is contended, nothing is stored, and a node without a leader still budgets its own streams. |
+
+## Sessions
+
+An owner's main stream that is refused for 2 s has a claim. A recorder also answers 503 for a channel without video, so a claim alone ends nothing.
+A node first asks for a second session of the stream that it would close. Only if that is refused too does it close it, and refused substreams do not dial while a claim lasts.
+Each rank waits one second more than the one below, which orders the nodes without a message. The probe can still be wrong where the probed channel has a limit of its own, so claims last 10 s and their pauses double.
+
+The arbiter within one camera (`session_arbiter.go`) stays. It handles a limit for each stream, which a second session of another channel cannot show.
+A device that closes the connection at its limit, without a status, gets no claim, because a rebooting camera behind a proxy looks the same.
+
+## Logins
+
+The gate is where the credentials are sent, after the challenge. At the dial it would make a proxy's cameras wait for each unreachable one in turn.
+Credentials that a running session uses are not gated: a rejection then concerns one channel. With 16 channels and a wrong password, the first minute has at most 6 failed logins
+on 1 or 3 nodes, where each of the 32 streams had 5. Each node's first login precedes any exchange, so 16 nodes make 16, which can still lock a device.
+
+## Handshakes
+
+The 600 ms redial finds a returning camera at once, but on a device with a queue each abandoned request still takes its turn. Now a stream whose handshake has been answered once waits for it.
+Further sockets cover a handshake that never ends, and are budgeted for the device. Seconds until 32 streams are connected, on a virtual clock:
+
+| DESCRIBE | minimum | 1 node | 3 nodes | 16 nodes |
+| --- | --- | --- | --- | --- |
+| 50 ms | 3.2 | 3.3 | 3.4 | 4.1 |
+| 200 ms | 12.8 | 13.5 | 14.1 | 16.1 |
+| 1 s | 64 | 82 | 80 | 80 |
+
+Two wrong guesses showed in the last row. A timeout of 60 s for the whole handshake aborted those that were progressing (101, 119 and over 192 s); it now applies to each response (78, 87 and 160 s).
+Multiplying each node's interval by the node count left them doubling in lockstep; now all advance one schedule.
+
+## Names and tracks
+
+Go's dialer tries the addresses of one family in turn, so a dead first one took half of the 60 s. They now start 150 ms apart. The last answer is also tried when DNS fails or is silent for 250 ms, but not after
+NXDOMAIN, since the address may then be another device's. Setting up audio always would cost bandwidth and sessions on every camera, so the choice of tracks alternates only while sessions get no video packet.
