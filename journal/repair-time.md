@@ -48,3 +48,29 @@ the backlog is small, so these runs show the effect on lag and not a sustained r
 - **Separate volumes for repaired video.** In a live volume, 13-day-old video would stay for 27 days.
 - **A bug that a test found.** A decommissioning node looked only at the ranges that it had to send. When its partner was
   the sender, it left the nodeset while that partner had the only other copy.
+
+## Hard disks
+
+**Problem.** With 8 ms seeks and 200 MB/s, repair reached 43 MB/s. It read one segment for each seek, ran four jobs, and took the newest video first, which a node has written to one or two disks. A destination
+sent all copies of a camera to one disk. Each job and each round's inventory query also opened a TLS connection: 992 handshakes in a round of 32 nodes.
+
+**Wrong guess.** That reading whole volumes would be the cure. At full size a lost machine shares 2% of a partner's feeds, so a sequential read delivers 4 MB/s where seeks deliver 48. The speed has to come from
+using every disk. Joining reads helps only small clusters, and parity's encoder.
+
+**Decision.** A round hands all its ranges to one sweep. Each disk reads its volumes in file order, joins segments up to 2 MiB apart and reads ahead. There is one stream for each destination, which gives each block
+of 256 segments to an idle disk. Inventory connections stay open; a node then keeps one for each partner.
+
+`BenchmarkRepairOnHardDisks`: four record processes, 80 cameras of 4 Mbit/s, one node killed, 810 MB to copy. The status has steps of 1 s. The first two rows alternated, and the third ran later.
+
+| | one disk a node | six disks | worst lag |
+| --- | --- | --- | --- |
+| before | 25, 25, 26 s | 5, 5, 5 s | 1,443 ms |
+| sweep, joining gaps up to 1 MiB | 25, 25, 25 s | 2, 2, 2 s | 1,434 ms |
+| **up to 2 MiB** | 19, 18, 18 s | 3, 2, 2 s | 1,546 ms |
+
+The single disk is 90% busy with live commits, so each read waits for one, and a seek costs more than the 1 MiB that the scheduler charges. An idle disk delivers 187 MB/s if every feed is needed, and 86 for every second
+feed. With twelve disks, 150 feeds, 25 playbacks and a tenth of the feeds lost, a store sends and receives 190 to 210 MB/s; the slowest commit takes 246 ms, and the slowest playback read 89 ms.
+
+**Also fixed.** An open volume could extend only one extent of an epoch. Concurrent jobs of one camera interleaved, so every repaired segment became an extent in memory.
+
+**Not changed.** The default limit of 150 MB/s now decides. Parity needs 400.
