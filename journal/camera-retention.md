@@ -15,7 +15,8 @@ If it comes from a cluster without a retention, the floor only excuses missing v
 
 **A fault of my first version,** found by rereading it. After the cluster's retention is lengthened, its expiry time stands still at a value from the shorter one. A camera that then gave up its own
 retention for the cluster's longer one needed no confirmation, and adopted that time: 14 days of video became one. It now ignores the cluster's expiry time until that advances.
-`TestRandomChangesOfRetentionsNeverExpireVideoEarly` checks random histories of changes against a model.
+`TestRandomChangesOfRetentionsNeverExpireVideoEarly` checks random histories of changes against a model. The deletion simulation, with its restores, clock steps and partitions, passes 150 seeds in which one
+camera's retention changes.
 
 **A restore** from before a lengthening would expire that video once the cluster's retention is confirmed. Record nodes have each camera's retention with the revision of its change, and the later one wins.
 

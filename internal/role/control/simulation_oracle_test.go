@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type trackedSegment struct {
 	provableStepCount int
 	// wasUnlocatable means that after a restore only nodes outside its nodeset had it, and they were unreachable.
 	wasUnlocatable bool
+	// isPastOwnRetention is set for the video of ownRetentionCameraID.
+	isPastOwnRetention bool
 }
 
 // oracle knows what the admin intends, and checks the product against it.
@@ -53,6 +56,9 @@ type oracle struct {
 	// The segments before expiredCount are past the intended retention.
 	retention    time.Duration
 	expiredCount int
+	// With changesOwnRetention, ownRetentionCameraID follows ownRetention instead, unless that is zero.
+	changesOwnRetention bool
+	ownRetention        time.Duration
 	// holds has the cameras of the holds that have not been released, by ID.
 	holds             map[string]string
 	confirmedHolds    map[string]bool
@@ -88,6 +94,18 @@ func (o *oracle) advance() {
 		o.segments[o.expiredCount].trueTime <= getTrueTime().Add(time.Second-o.retention) {
 		o.expiredCount++
 	}
+	for index := 0; o.changesOwnRetention && index < len(o.segments); index++ {
+		if tracked := o.segments[index]; tracked.trueTime <= getTrueTime().Add(time.Second-cmp.Or(o.ownRetention, o.retention)) {
+			tracked.isPastOwnRetention = true
+		}
+	}
+}
+
+func (o *oracle) isUnexpired(tracked *trackedSegment) bool {
+	if o.changesOwnRetention && tracked.Camera == ownRetentionCameraID {
+		return !tracked.isPastOwnRetention
+	}
+	return tracked.index >= o.expiredCount
 }
 
 func (o *oracle) isHeld(tracked *trackedSegment) bool {
@@ -95,7 +113,7 @@ func (o *oracle) isHeld(tracked *trackedSegment) bool {
 }
 
 func (o *oracle) isProtected(tracked *trackedSegment) bool {
-	return tracked.index >= o.expiredCount || o.isHeld(tracked)
+	return o.isUnexpired(tracked) || o.isHeld(tracked)
 }
 
 // observeCopies compares the stores with the oracle, and attributes the copies that have left to kind.
@@ -130,7 +148,7 @@ func (s *simulation) observeCopies(kind removalKind) {
 func (s *simulation) removeCopy(tracked *trackedSegment, n *simulatedNode, kind removalKind) {
 	delete(tracked.holders, n)
 	s.oracle.hasLostWatermarks = s.oracle.hasLostWatermarks || kind != removedByExpiry
-	if kind == removedByExpiry && tracked.index >= s.oracle.expiredCount {
+	if kind == removedByExpiry && s.oracle.isUnexpired(tracked) {
 		s.reportViolation("unexpired_deleted", tracked.Header)
 	}
 	if len(tracked.holders) == 0 {
@@ -160,7 +178,7 @@ func (s *simulation) observeControl() {
 	}
 	for _, tracked := range o.segments {
 		camera := s.etcd.cameras[tracked.Camera]
-		if tracked.index >= o.expiredCount && tracked.End <= camera.ExpiredBefore {
+		if o.isUnexpired(tracked) && tracked.End <= camera.ExpiredBefore {
 			s.reportViolation("protected_epoch_pruned", tracked.Header)
 		}
 		tracked.wasUnlocatable = tracked.wasUnlocatable || len(tracked.holders) > 0 && !s.isLocatable(tracked)

@@ -22,6 +22,8 @@ import (
 var seedCount = flag.Uint64("seeds", 8, "number of simulated seeds; `make test-simulation` runs thousands")
 
 const (
+	ownRetentionCameraID = "b"
+
 	firstFaultStep = 70
 	lastFaultStep  = 270
 	maxOutageSteps = 50
@@ -182,6 +184,7 @@ func (s *simulation) administer() {
 		}
 	}
 	if s.etcd.header.Retention.IsFrozen && (isQuiet || s.random.IntN(10) == 0) {
+		s.requestOwnRetention()
 		s.requestRetention(s.oracle.retention, true)
 	}
 	if (isQuiet || s.random.IntN(30) == 0) && s.isClockRight() {
@@ -197,8 +200,24 @@ func (s *simulation) administer() {
 		s.oracle.retention = maxRetention - time.Duration(s.random.IntN(4))*20*time.Minute
 		s.oracle.advance()
 		s.requestRetention(s.oracle.retention, true)
+	case draw > 56 && s.oracle.changesOwnRetention:
+		s.oracle.ownRetention = time.Duration(s.random.IntN(5)) * maxRetention / 5
+		s.requestOwnRetention()
+		s.oracle.advance()
 	case draw == 7:
 		s.requestRetention(stepDuration, s.mutation == withoutConfirmation)
+	}
+}
+
+func (s *simulation) requestOwnRetention() {
+	if s.oracle.changesOwnRetention {
+		spec := s.etcd.cameras[ownRetentionCameraID].Spec
+		spec.Retention = s.oracle.ownRetention
+		// Admission may refuse a lengthening while nodes are down.
+		s.execute(controlclient.Request{PutCameras: &controlclient.PutCamerasRequest{
+			Puts: []controlclient.CameraPut{{ID: ownRetentionCameraID, Spec: spec, IsConfirmed: true}},
+		}})
+		s.oracle.ownRetention = s.etcd.cameras[ownRetentionCameraID].Spec.Retention
 	}
 }
 
@@ -209,8 +228,8 @@ func (s *simulation) requestRetention(retention time.Duration, isConfirmed bool)
 // isClockRight reports whether the true time would overstate the age of no unexpired video, which it does for video
 // that was recorded while the cluster clock was behind.
 func (s *simulation) isClockRight() bool {
-	return !slices.ContainsFunc(s.oracle.segments[s.oracle.expiredCount:], func(tracked *trackedSegment) bool {
-		return tracked.End < tracked.trueTime.Add(-5*time.Second)
+	return !slices.ContainsFunc(s.oracle.segments, func(tracked *trackedSegment) bool {
+		return s.oracle.isUnexpired(tracked) && tracked.End < tracked.trueTime.Add(-5*time.Second)
 	})
 }
 
@@ -254,6 +273,20 @@ func TestDeletionSimulationKeepsEveryProperty(t *testing.T) {
 			t.Logf("%d segments, %d confirmed holds, %d lost segments listed", len(result.segments),
 				len(result.confirmedHolds), result.listedLossCount)
 			require.Empty(t, result.violations)
+		})
+	}
+}
+
+func TestDeletionSimulationWithChangesOfACamerasRetention(t *testing.T) {
+	for seed := range *seedCount / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			clocktest.Run(t, func(t *testing.T) {
+				s := newSimulation(t, 3*seed+1+seed%2, "") // These seeds have a retention for the cluster.
+				s.oracle.changesOwnRetention = true
+				s.run()
+				require.Empty(t, s.oracle.violations)
+			})
 		})
 	}
 }
