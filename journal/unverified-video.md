@@ -32,6 +32,20 @@ No stored fact says which cameras depend on the guess. Reading each camera's las
 A camera that was admitted before version 3 and has no declaration therefore keeps two cheap starting points, repeated parameter sets and 65 s without a keyframe. Video from such a
 point is unverified, and a warning asks for the field. A new camera defaults to keyframes.
 
+## Results
+
+Six encodings (x264 and x265, with and without B-frames, GOPs of 25, 100 and irregular ones) each had 1,500 random discards and 1,500 random pauses of 8 to 107 frames. One discard that
+reached its clip's last GOP, where no later frame can show the gap, is left out.
+
+| of 9,000 | `bb87e2b` | now |
+| --- | --- | --- |
+| Discards with neither a gap nor a mark | 129 | 0 |
+| Pauses that lost frames | 207 | 0 |
+| Discards that are marked instead of a gap | | 501 |
+| Pauses that are marked | | 7,991 |
+
+A camera that skips 1 to 4 pictures before a fifth of its frames has 3% of its video marked, at a GOP of 50.
+
 ## What went wrong
 
 - With B-frames a jump reaches the decode time only after the reorder depth, so the first version left two damaged frames unmarked. The advance of the presentation time shows it at once.
