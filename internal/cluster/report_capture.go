@@ -125,9 +125,9 @@ type CameraStatus struct {
 	WaitsForUplink bool `cbor:"WaitsForUplink,omitempty"`
 	// NextKeyframes follow the segments at which a seal can end the log: the last acknowledged one and later ones.
 	NextKeyframes []NextKeyframe `cbor:"NextKeyframes,omitempty"`
-	// UnheldIntervals are between AcknowledgedUntil and ReceivedUntil, and the node has no video of them.
+	// DiscardedIntervals are between AcknowledgedUntil and ReceivedUntil, and the node has no video of them.
 	// The first starts at zero if the node does not know the end of the log.
-	UnheldIntervals []clock.Interval `cbor:"UnheldIntervals,omitempty"`
+	DiscardedIntervals []clock.Interval `cbor:"UnheldIntervals,omitempty"`
 	// UnstoredIntervals are the times of the video that the node may still add to the log. See StatusRequest.OnlyUnstored.
 	UnstoredIntervals []clock.Interval `cbor:"UnstoredIntervals,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.

@@ -2,7 +2,7 @@ package capture
 
 import "github.com/faircam/faircam/internal/base/clock"
 
-// listDiscardedIntervals returns CameraStatus.UnheldIntervals. It visits the stages in the order in which video passes
+// listDiscardedIntervals returns CameraStatus.DiscardedIntervals. It visits the stages in the order in which video passes
 // them, so that it misses no segment. Gap events announce any further intervals.
 func (p *pipeline) listDiscardedIntervals() []clock.Interval {
 	receivedUntil := p.reception.segmenter.getReceivedUntil() // Video before it that is neither pending nor stored was discarded.

@@ -185,7 +185,7 @@ func TestVideoOfAFormerSourceFromACutOffWriteQuorumPrecedesTheEndThatReadersUse(
 }
 
 // Nothing follows the log, so only the status can show the hole before the open gap.
-func TestDiscardedVideoBeforeAnOutageIsReportedAsUnheld(t *testing.T) {
+func TestDiscardedVideoBeforeAnOutageIsReportedAsDiscarded(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.changeSourceDuringPartition(func(isPartitioned bool) {
@@ -197,6 +197,6 @@ func TestDiscardedVideoBeforeAnOutageIsReportedAsUnheld(t *testing.T) {
 		}, c.changeMainURL)
 		status := nodes[0].getPipeline(testCameraID).getStatus(c.clock.Now(), false)
 		require.Greater(t, status.ReceivedUntil.Sub(status.AcknowledgedUntil), 5*time.Second)
-		require.Equal(t, []clock.Interval{{Start: status.AcknowledgedUntil, End: status.ReceivedUntil}}, status.UnheldIntervals)
+		require.Equal(t, []clock.Interval{{Start: status.AcknowledgedUntil, End: status.ReceivedUntil}}, status.DiscardedIntervals)
 	})
 }

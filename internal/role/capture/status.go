@@ -131,7 +131,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		!progress.HasDiscardedUntil(p.env.Clock.GetReading().Monotonic.Add(-stallThreshold))
 	isSuperseded := status.ContiguousSince == clock.MaxTime && status.AcknowledgedUntil < p.follower.getState().watermark
 	status.IsProvisional = status.AcknowledgedUntil != 0 && (status.AcknowledgedUntil == log.provisionalEnd || isSuperseded)
-	status.UnheldIntervals, status.IsRefusedByCamera = p.listDiscardedIntervals(), received.isRefusedByCamera()
+	status.DiscardedIntervals, status.IsRefusedByCamera = p.listDiscardedIntervals(), received.isRefusedByCamera()
 	status.NextKeyframes = p.backlog.listNextKeyframes(status.AcknowledgedUntil)
 	if log.writer != nil && wait > 0 {
 		status.WaitsForUplink = log.writer.GetStatus().WaitsForUplink

@@ -22,15 +22,15 @@ func TestOwnerThatCannotOpenAnEpochReportsTheVideoThatItLacks(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.assignCamera("capture-0", "")
 		time.Sleep(5 * time.Second)
-		require.Empty(t, nodes[0].getTestStatus().UnheldIntervals)
+		require.Empty(t, nodes[0].getTestStatus().DiscardedIntervals)
 		nodes[0].crash()
 		time.Sleep(12 * time.Second)
 		nodes[1].env.Partition.SetRules(rpc.PartitionRules{BlockTo: testNodeset})
 		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
 		time.Sleep(10 * time.Second)
-		unheld := nodes[1].getTestStatus().UnheldIntervals
-		require.Len(t, unheld, 1)
-		require.Equal(t, 18*time.Second, unheld[0].End.Sub(c.origin).Round(time.Second))
+		discarded := nodes[1].getTestStatus().DiscardedIntervals
+		require.Len(t, discarded, 1)
+		require.Equal(t, 18*time.Second, discarded[0].End.Sub(c.origin).Round(time.Second))
 	})
 }
 
@@ -55,7 +55,7 @@ func TestLimitOfAProvisionalSealIsNotReportedAsAcknowledged(t *testing.T) {
 	})
 }
 
-func TestOutageBeforeTheLimitOfAProvisionalSealIsReportedAsUnheld(t *testing.T) {
+func TestOutageBeforeTheLimitOfAProvisionalSealIsReportedAsDiscarded(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.assignCamera("capture-0", "")
@@ -72,8 +72,8 @@ func TestOutageBeforeTheLimitOfAProvisionalSealIsReportedAsUnheld(t *testing.T) 
 		time.Sleep(3 * time.Second)
 		status := nodes[1].getTestStatus()
 		require.True(t, status.IsProvisional)
-		require.NotEmpty(t, status.UnheldIntervals)
-		require.True(t, status.UnheldIntervals[0].Contains(last.End.Add(5*time.Second)), status.UnheldIntervals)
+		require.NotEmpty(t, status.DiscardedIntervals)
+		require.True(t, status.DiscardedIntervals[0].Contains(last.End.Add(5*time.Second)), status.DiscardedIntervals)
 	})
 }
 

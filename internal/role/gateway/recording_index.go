@@ -66,7 +66,7 @@ const maxSessionOffset = 100 * time.Millisecond
 func hasVideoAfter(status *cluster.CameraStatus, logEnd clock.Time) bool {
 	excess := clock.Interval{Start: logEnd, End: status.ReceivedUntil}
 	return excess.End > excess.Start &&
-		(excess.End.Sub(excess.Start) > maxSessionOffset || len(clock.SubtractIntervals(excess, status.UnheldIntervals)) > 0)
+		(excess.End.Sub(excess.Start) > maxSessionOffset || len(clock.SubtractIntervals(excess, status.DiscardedIntervals)) > 0)
 }
 
 // checkAcknowledged fails while the camera's owner may have video of interval that is not yet readable.

@@ -259,7 +259,7 @@ func TestFileIsServedOnceTheOwnerHasDiscardedItsCopyOfTheLastFrames(t *testing.T
 		excess := clock.Interval{Start: start.Add(time.Second), End: start.Add(time.Second + offset)}
 		status := cluster.CameraStatus{Camera: "a", State: cluster.CameraOffline, ReceivedUntil: excess.End}
 		if isDiscarded {
-			status.UnheldIntervals = []clock.Interval{excess}
+			status.DiscardedIntervals = []clock.Interval{excess}
 		}
 		f.reportStatus(status)
 		waitUntil(t, "the gateway has the owner's status", func() bool {

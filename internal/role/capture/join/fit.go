@@ -180,19 +180,19 @@ func Fit(gap Gap, run Run) Placement {
 	return placement
 }
 
-// alignFrames returns the index in held of stored[0]. It tries the keyframes of stored in the order of candidates.
-func alignFrames(stored, held []Frame, candidates func(yield func(int, Frame) bool)) KnownIndex {
+// alignFrames returns the index in run of stored[0]. It tries the keyframes of stored in the order of candidates.
+func alignFrames(stored, run []Frame, candidates func(yield func(int, Frame) bool)) KnownIndex {
 	for storedIndex, keyframe := range candidates {
 		if !keyframe.isKeyframe() {
 			continue
 		}
-		for heldIndex, other := range held {
+		for runIndex, other := range run {
 			if !keyframe.mayBeSameKeyframe(other) {
 				continue
 			}
 			width := keyframe.getCombinedWidth(other)
-			if isUnique(stored, storedIndex, width) || isUnique(held, heldIndex, width) {
-				return KnownIndex{Index: heldIndex - storedIndex, IsKnown: true}
+			if isUnique(stored, storedIndex, width) || isUnique(run, runIndex, width) {
+				return KnownIndex{Index: runIndex - storedIndex, IsKnown: true}
 			}
 		}
 	}
@@ -230,8 +230,8 @@ func (g Gap) isBeforeRight(keyframe Frame) bool {
 func (r Run) MayProveLater(stored []Frame) bool {
 	last := r.Frames[len(r.Frames)-1]
 	return slices.ContainsFunc(stored, func(keyframe Frame) bool {
-		return keyframe.isKeyframe() && slices.ContainsFunc(r.Frames[:r.Limit], func(held Frame) bool {
-			return keyframe.mayBeSameKeyframe(held) && last.Earliest < held.Latest.Add(keyframe.getCombinedWidth(held))
+		return keyframe.isKeyframe() && slices.ContainsFunc(r.Frames[:r.Limit], func(run Frame) bool {
+			return keyframe.mayBeSameKeyframe(run) && last.Earliest < run.Latest.Add(keyframe.getCombinedWidth(run))
 		})
 	})
 }

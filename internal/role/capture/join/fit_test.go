@@ -257,8 +257,8 @@ func TestKeyframeWithAnotherDecodeTimeIsNotStoredTwice(t *testing.T) {
 		}
 		return frames
 	}
-	left, held := describeFrames(0, 2, 0, 1, 5, 2), describeFrames(6, 2, 0)
-	left[3].KeyframeHash, held[0].KeyframeHash = 1, 1
+	left, received := describeFrames(0, 2, 0, 1, 5, 2), describeFrames(6, 2, 0)
+	left[3].KeyframeHash, received[0].KeyframeHash = 1, 1
 	gap := Gap{Interval: clock.Interval{Start: getCaptureTime(5), End: getCaptureTime(27)}, Left: left}
-	require.True(t, Fit(gap, Run{Frames: held, End: getCaptureTime(8), Limit: len(held)}).IsEmpty())
+	require.True(t, Fit(gap, Run{Frames: received, End: getCaptureTime(8), Limit: len(received)}).IsEmpty())
 }

@@ -72,7 +72,7 @@ func (c congestedSession) run(mapper *Mapper, start clock.Time) (result sessionR
 		125 * time.Millisecond, 15
 	session := mapper.StartSession(start)
 	getCaptureTime := func(index int) time.Duration { return c.firstCapture + time.Duration(index-c.firstIndex)*interval }
-	var held []Position
+	var buffered []Position
 	for index, now := c.firstIndex, c.playDelay; index < 40*gopSize; index++ {
 		nextIndex := index
 		for getCaptureTime(index) < now-bufferDuration || index != nextIndex && index%gopSize != 0 {
@@ -86,23 +86,23 @@ func (c congestedSession) run(mapper *Mapper, start clock.Time) (result sessionR
 		sample.Arrival, sample.FramesMissing = start.Add(arrival), index != nextIndex && nextIndex != c.firstIndex
 		end := c.link.computeArrival(arrival, transferTime)
 		assignTimes := func(now time.Duration) {
-			for session.ObserveIdle(start.Add(now)); session.IsAnchored() && len(held) > 0; held = held[1:] {
-				if heldIndex := int(held[0].sample.Fingerprint); c.firstIndex == 0 || heldIndex >= gopSize {
-					actual, _ := session.AssignTime(held[0])
-					result.lastError = actual.Sub(start) - getCaptureTime(heldIndex)
+			for session.ObserveIdle(start.Add(now)); session.IsAnchored() && len(buffered) > 0; buffered = buffered[1:] {
+				if bufferedIndex := int(buffered[0].sample.Fingerprint); c.firstIndex == 0 || bufferedIndex >= gopSize {
+					actual, _ := session.AssignTime(buffered[0])
+					result.lastError = actual.Sub(start) - getCaptureTime(bufferedIndex)
 					result.minError, result.maxError = min(result.minError, result.lastError), max(result.maxError, result.lastError)
 					result.maxExcess = max(result.maxExcess, result.lastError-session.GetTimeError())
 				}
 			}
 		}
-		for silence := idleInterval; now+silence < end && len(held) > 0; silence += idleInterval {
+		for silence := idleInterval; now+silence < end && len(buffered) > 0; silence += idleInterval {
 			if silence >= silenceTimeout {
 				session.ForceAnchor()
 			}
 			assignTimes(now + silence)
 		}
 		position, _ := session.ObserveFrame(sample)
-		held, now = append(held, position), end
+		buffered, now = append(buffered, position), end
 		assignTimes(now)
 	}
 	return result

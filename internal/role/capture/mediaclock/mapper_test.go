@@ -62,7 +62,7 @@ type simulation struct {
 // run checks every capture time against the truth, and that exactly the discarded frames count as lost.
 func (s simulation) run(t *testing.T, withReports bool) *Session {
 	session := new(Mapper).StartSession(start.Add(s.delay.evaluate(0)))
-	var held []Position
+	var buffered []Position
 	for index := range int(max(s.duration, time.Minute) / interval) {
 		elapsed := time.Duration(index) * interval
 		if s.discarded.Contains(clock.Time(elapsed)) {
@@ -79,10 +79,10 @@ func (s simulation) run(t *testing.T, withReports bool) *Session {
 		position, isNew := session.ObserveFrame(sample)
 		require.True(t, isNew)
 		require.Equal(t, s.discarded.Contains(clock.Time(elapsed-interval)), position.LossBefore, "at %v", elapsed)
-		held = append(held, position)
-		for session.ObserveIdle(sample.Arrival); session.IsAnchored() && len(held) > 0; held = held[1:] {
-			actual, _ := session.AssignTime(held[0])
-			truth := time.Duration(held[0].sample.Fingerprint) * interval
+		buffered = append(buffered, position)
+		for session.ObserveIdle(sample.Arrival); session.IsAnchored() && len(buffered) > 0; buffered = buffered[1:] {
+			actual, _ := session.AssignTime(buffered[0])
+			truth := time.Duration(buffered[0].sample.Fingerprint) * interval
 			require.LessOrEqual(t, (actual.Sub(start) - truth).Abs(), s.tolerance+accuracy, "at %v", truth)
 			require.LessOrEqual(t, actual.Sub(start)-truth, session.GetTimeError(), "lower bound at %v", truth)
 			if s.rtpError == nil || s.tolerance == 0 {
@@ -90,7 +90,7 @@ func (s simulation) run(t *testing.T, withReports bool) *Session {
 			}
 		}
 	}
-	require.Empty(t, held)
+	require.Empty(t, buffered)
 	return session
 }
 
@@ -206,16 +206,16 @@ func TestResentFramesAreRejected(t *testing.T) {
 		require.Equal(t, time.Duration(index-100)*interval, position.decode)
 		session.ForceAnchor()
 		// The first resent frames are older than the session.
-		var held []Position
+		var buffered []Position
 		for resentIndex := 50; resentIndex <= index && index%70 == 0; resentIndex++ {
 			resent := buildSample(resentIndex)
 			resent.Arrival = position.sample.Arrival
 			if position, isNew := session.ObserveFrame(resent); isNew {
 				require.False(t, session.IsAnchored())
-				held = append(held, position)
+				buffered = append(buffered, position)
 			}
 		}
-		for _, position := range held {
+		for _, position := range buffered {
 			_, isNew := session.AssignTime(position)
 			require.False(t, isNew)
 		}

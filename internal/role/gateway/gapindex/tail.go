@@ -47,11 +47,11 @@ func listUnannouncedHoles(facts Facts, tail clock.Interval) (holes []clock.Inter
 	if status == nil || facts.Now.Sub(tail.Start) < InFlightTimeout {
 		return nil
 	}
-	unheld := status.UnheldIntervals
-	if len(unheld) == 0 && status.State == cluster.CameraConnecting {
-		unheld = []clock.Interval{{End: status.Since}}
+	discarded := status.DiscardedIntervals
+	if len(discarded) == 0 && status.State == cluster.CameraConnecting {
+		discarded = []clock.Interval{{End: status.Since}}
 	}
-	for _, interval := range unheld {
+	for _, interval := range discarded {
 		holes = append(holes, clock.Interval{Start: max(interval.Start, tail.Start), End: min(interval.End, tail.End)})
 	}
 	return holes

@@ -92,7 +92,7 @@ func TestFindGaps(t *testing.T) {
 			Log: untilTen, Events: []Event{newEvent(40, cluster.CauseCameraStalled, toTime(50))},
 			Status: &cluster.CameraStatus{
 				State: cluster.CameraSpooling, ReceivedUntil: toTime(100),
-				UnheldIntervals: []clock.Interval{{End: toTime(22)}, newInterval(40, 50)},
+				DiscardedIntervals: []clock.Interval{{End: toTime(22)}, newInterval(40, 50)},
 			},
 		}, []string{"10-22 capture_failover", "40-50 camera_stalled"}},
 		"a stalled writer whose successor has video": {Facts{
