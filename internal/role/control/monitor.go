@@ -45,6 +45,17 @@ type nodeHealth struct {
 	hasDied         bool
 	wallClockOffset time.Duration
 	clockErrorBound time.Duration
+	sentTime        clock.Time // of the latest heartbeat, by the node's clock
+}
+
+// checkHeartbeatOrder refuses a relayed heartbeat that a later one has overtaken, as after a pause of the relay.
+// A backward step of the node's clock costs one heartbeat.
+func (h *nodeHealth) checkHeartbeatOrder(heartbeat *controlclient.Heartbeat) *controlclient.Error {
+	age := h.sentTime.Sub(heartbeat.Time)
+	if h.sentTime = heartbeat.Time; heartbeat.Forwarded && age > relayTimeout {
+		return controlclient.ErrUnavailable.WithMessage("the heartbeat is %v older than the previous one", age)
+	}
+	return nil
 }
 
 func (h *nodeHealth) isAlive() bool { return h.registration != nil && !h.isSuspected }
@@ -228,6 +239,9 @@ func (m *monitor) recordHeartbeat(heartbeat *controlclient.Heartbeat) controlcli
 	reply.NeedsRegistration = health == nil || health.registration == nil || health.incarnation != heartbeat.Incarnation
 	if reply.NeedsRegistration {
 		return reply
+	}
+	if err := health.checkHeartbeatOrder(heartbeat); err != nil {
+		return controlclient.HeartbeatReply{Err: err}
 	}
 	m.recordProgress(health, heartbeat)
 	m.recordHeartbeatDelay(health, heartbeat)

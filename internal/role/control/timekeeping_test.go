@@ -164,3 +164,28 @@ func TestDisputedClockStepsOnlyToAClockOnWhichMachinesAgree(t *testing.T) {
 		})
 	}
 }
+
+func TestOvertakenHeartbeatChangesNeitherTheClockOffsetNorTheSilence(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		leaderClock := clock.New()
+		leaderClock.Adjust(0, 0)
+		monitor := newMonitor("control-0", "0", leaderClock, slog.New(slog.DiscardHandler))
+		sendHeartbeat := func(age time.Duration) error {
+			reply := monitor.recordHeartbeat(&controlclient.Heartbeat{
+				Name: "record-0", Forwarded: true, Time: leaderClock.Now().Add(-age),
+				Registration: &cluster.Node{Machine: "1", FormatVersion: cluster.FormatVersion},
+			})
+			if reply.Err != nil {
+				return reply.Err
+			}
+			return nil
+		}
+		require.NoError(t, sendHeartbeat(0))
+		heardAt := time.Now()
+		time.Sleep(time.Second)
+		require.ErrorIs(t, sendHeartbeat(10*time.Second), controlclient.ErrUnavailable)
+		assert.Zero(t, monitor.getHealth("record-0").wallClockOffset)
+		assert.Equal(t, heardAt, monitor.getHealth("record-0").heardAt)
+		require.NoError(t, sendHeartbeat(10*time.Second), "the node's clock has stepped back")
+	})
+}
