@@ -199,6 +199,6 @@ func describeClusterVersion(status api.Status) string {
 	case status.ClusterVersion >= newestVersion || len(olderNames) == 0:
 		return fmt.Sprint(status.ClusterVersion)
 	}
-	return fmt.Sprintf("%d; rises to %d after the upgrade of %d nodes: %s", status.ClusterVersion, newestVersion, len(olderNames),
-		strings.Join(olderNames[:min(len(olderNames), maxListedNodes)], ", "))
+	return fmt.Sprintf("%d; rises to %d after the upgrade of %s (%d left)", status.ClusterVersion, newestVersion,
+		strings.Join(olderNames[:min(len(olderNames), maxListedNodes)], ", "), len(olderNames))
 }

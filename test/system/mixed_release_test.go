@@ -40,7 +40,7 @@ func TestRollingUpgradeRaisesTheClusterVersionAndRefusesADowngrade(t *testing.T)
 		upgradeRole(role)
 	}
 	admin.RequireRecordingAndAlerts()
-	require.Contains(t, admin.Run("status"), "2; rises to 3 after the upgrade of 1 nodes: detect-0")
+	require.Contains(t, admin.Run("status"), "2; rises to 3 after the upgrade of detect-0 (1 left)")
 	upgradeRole(cluster.RoleDetect)
 	clitest.WaitUntil(t, "the cluster version is raised", func() bool {
 		return clitest.RunJSON[api.Status](admin, "status").ClusterVersion == cluster.FormatVersion
