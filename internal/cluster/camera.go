@@ -111,8 +111,7 @@ type Camera struct {
 	Owner   string `cbor:"Owner"`
 	Standby string `cbor:"Standby"`
 	// Candidate is the capture node on trial. It opens a session and buffers, and neither opens an epoch nor
-	// fences. A won trial makes it the Standby of a camera that has one, and otherwise the Owner. The CBOR key is
-	// the one under which nodes of the previous release open such a session.
+	// fences. A won trial makes it the Standby of a camera that has one, and otherwise the Owner. The CBOR key is stored.
 	Candidate string `cbor:"NextStandby,omitempty"`
 	// LastMove describes the latest change of Owner. It is zero until the camera has left its first owner.
 	LastMove Move `cbor:"LastMove,omitzero"`

@@ -90,8 +90,7 @@ type Capacity struct {
 	DiskBytesPerSecond    float64 `cbor:"DiskBytesPerSecond"`   // record
 	DiskBytes             int64   `cbor:"DiskBytes"`            // record
 	FramesPerSecond       float64 `cbor:"FramesPerSecond"`      // detect
-	// SetupSlotCount is the number of session setups that a capture node runs at once. It is zero for a node of the
-	// previous release, which does not report its sessions.
+	// SetupSlotCount is the number of session setups that a capture node runs at once.
 	SetupSlotCount int `cbor:"SetupSlotCount,omitempty"`
 	// SegmentDuration is a capture node's. Each segment has padding on disk, so shorter ones need more space.
 	SegmentDuration time.Duration `cbor:"SegmentDuration,omitempty"`
@@ -112,7 +111,7 @@ type Capacity struct {
 // NodeReport is the volatile status that a node sends with each heartbeat. Only the section
 // of the node's role is set.
 type NodeReport struct {
-	// Version names the build. It is empty on a node of the first release.
+	// Version names the build.
 	Version string `cbor:"Version,omitempty"`
 	// EpochToken lets the leader open epochs for this capture process, with it as their RequestID. It may be zero.
 	EpochToken uint64 `cbor:"EpochToken,omitempty"`
@@ -127,7 +126,7 @@ type NodeReport struct {
 	Analysis      *AnalysisReport `cbor:"Analysis"` // capture nodes
 	Record        *RecordReport   `cbor:"Record"`
 	Detect        *DetectReport   `cbor:"Detect"`
-	Gateway       *GatewayReport  `cbor:"Gateway,omitempty"` // nil on a gateway of an earlier release
+	Gateway       *GatewayReport  `cbor:"Gateway,omitempty"`
 }
 
 // GatewayReport is a gateway's section of NodeReport.

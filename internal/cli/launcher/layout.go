@@ -158,9 +158,7 @@ func (c *Cluster) buildCommand(node *Node) []string {
 		if node.HubAddress != "" {
 			addFlag("hub-listen", node.HubAddress)
 		}
-		if !c.options.DisableRTSP {
-			addFlag("rtsp-listen", "127.0.0.1:0")
-		}
+		addFlag("rtsp-listen", "127.0.0.1:0")
 	}
 	if c.options.Scheduler != "" {
 		addFlag("scheduler", c.options.Scheduler)

@@ -47,8 +47,6 @@ type Options struct {
 	CostScale float64
 	// EnableFaultInjection also enables profiling.
 	EnableFaultInjection bool
-	// DisableRTSP omits --rtsp-listen, which an Executable of the first release rejects.
-	DisableRTSP bool
 }
 
 // NodeCounts is the number of nodes of each role.

@@ -26,8 +26,7 @@ type StatusRequest struct {
 	// IncludeStandbys also selects the cameras that the node receives without owning or writing them.
 	IncludeStandbys bool `cbor:"IncludeStandbys,omitempty"`
 	IncludeStages   bool `cbor:"IncludeStages"`
-	// OnlyUnstored asks only for UnstoredIntervals, of the Cameras of which the node has video in any role. A node of an
-	// earlier release ignores it, and reports none.
+	// OnlyUnstored asks only for UnstoredIntervals, of the Cameras of which the node has video in any role.
 	OnlyUnstored bool `cbor:"OnlyUnstored,omitempty"`
 }
 

@@ -41,7 +41,7 @@ func (o faircamOptions) startRecorder(ctx context.Context, setup runSetup) (reco
 		specs[index].Args = slices.Concat(admissionFlags, o.nodeFlags)
 	}
 	started, err := launcher.Start(ctx, launcher.Options{
-		Executable: o.executable, DataDir: setup.directory, Nodes: specs, DiskQuota: setup.diskQuota, DisableRTSP: true,
+		Executable: o.executable, DataDir: setup.directory, Nodes: specs, DiskQuota: setup.diskQuota,
 	})
 	if err != nil {
 		return nil, err

@@ -49,7 +49,7 @@ type peerState struct {
 	// Generation is the highest that the node has seen. The other fields are zero while its log is from an earlier one.
 	Generation   cluster.ControlGeneration `cbor:"Generation,omitzero"`
 	AppliedIndex uint64                    `cbor:"AppliedIndex,omitempty"`
-	// HasNoLog is the inverse of HasCompleteLog, in any generation. A node before cluster.FormatVersion2 omits it.
+	// HasNoLog is the inverse of HasCompleteLog, in any generation.
 	HasNoLog bool `cbor:"HasNoLog,omitempty"`
 	// ExcludesCaller means that the node leads, and the caller is none of its voters. Earlier releases omit it.
 	ExcludesCaller bool `cbor:"ExcludesCaller,omitempty"`

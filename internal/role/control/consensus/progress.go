@@ -11,11 +11,11 @@ type logProgress struct {
 }
 
 // observeStates takes the leader's applied index and the other nodes' states, once per fullQueryInterval. A voter is
-// stalled if it was behind at the previous call and has applied nothing since. The first release reports no index.
+// stalled if it was behind at the previous call and has applied nothing since.
 func (p *logProgress) observeStates(leaderIndex uint64, states map[string]peerState) {
 	next := logProgress{leaderIndex: leaderIndex, appliedIndexes: map[string]uint64{}}
 	for _, state := range states {
-		if !state.IsVoting || state.AppliedIndex == 0 {
+		if !state.IsVoting {
 			continue
 		}
 		next.appliedIndexes[state.Name] = state.AppliedIndex

@@ -17,7 +17,6 @@ func TestOnlyAVoterThatStaysBehindWithoutProgressIsStalled(t *testing.T) {
 		progress.observeStates(test.leaderIndex, map[string]peerState{
 			"a": {Name: "voter", IsVoting: true, AppliedIndex: test.appliedIndex},
 			"b": {Name: "learner", AppliedIndex: 1},
-			"c": {Name: "first release", IsVoting: true},
 		})
 		require.Equal(t, test.expected, progress.stalledVoters, "step %d", step)
 	}

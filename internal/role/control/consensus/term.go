@@ -11,7 +11,6 @@ import (
 // heartbeats forever, and no node would look for its successor. Each leader therefore also announces its term outside
 // Raft, to a handler that does no I/O.
 
-// announceTermMethod is not served before cluster.FormatVersion2.
 const announceTermMethod rpc.Method[leaderTerm, rpc.Empty] = "consensus.v1/AnnounceTerm"
 
 // leaderTerm is a Raft term in which a leader was elected. Terms are comparable only within a generation.
