@@ -7,7 +7,7 @@ const MaxBatchSize = 25000
 
 // CameraSpec is what an administrator declares about a camera.
 type CameraSpec struct {
-	MainURL  string `json:"main_url" doc:"RTSP URL of the recorded stream. Credentials in it are moved to username and password."`
+	MainURL  string `json:"main_url" required:"false" doc:"RTSP URL of the recorded stream. Credentials in it are moved to username and password. Required without onvif_url."`
 	SubURL   string `json:"sub_url" required:"false" doc:"RTSP URL of the analyzed stream. Without it there is no analysis."`
 	Username string `json:"username" required:"false"`
 	// Password is nil in every reply. In a request, nil keeps the stored password.
@@ -25,6 +25,8 @@ type CameraSpec struct {
 	// TLSFingerprint pins a self-signed certificate.
 	TLSFingerprint string `json:"tls_fingerprint,omitempty" doc:"Hex SHA-256 of an rtsps camera's certificate. Without it the certificate must be trusted by the system."`
 	IntraRefresh   *bool  `json:"intra_refresh,omitempty" doc:"True if the camera uses intra refresh without recovery points, and so sends no keyframes. Default false."`
+	ONVIFURL       string `json:"onvif_url,omitempty" doc:"The device's ONVIF service, or its address. main_url and sub_url are read from it if main_url is empty, or if only the device or the sensor changes."`
+	ONVIFSensor    int    `json:"onvif_sensor,omitempty" minimum:"0" maximum:"256" doc:"The number of the device's video source, from 1. Default 1."`
 }
 
 // Zone is a polygon of [x, y] points in 0..1.

@@ -14,17 +14,18 @@ import (
 
 // CameraCommand is `faircam camera`.
 type CameraCommand struct {
-	Add     cameraAddCommand    `cmd:"" aliases:"set" help:"Admit a camera, or change the given fields of one."`
-	List    cameraListCommand   `cmd:"" help:"List cameras with their state."`
-	Show    cameraShowCommand   `cmd:"" help:"Show a camera's fields, state and queue at each stage."`
-	Remove  cameraRemoveCommand `cmd:"" help:"Stop recording a camera. Its video stays until it expires."`
-	Probe   cameraProbeCommand  `cmd:"" help:"Connect from a capture node and say why a stream does not work."`
-	Disarm  cameraDisarmCommand `cmd:"" help:"Suspend alerts for a bounded time."`
-	Arm     cameraArmCommand    `cmd:"" help:"End a suspension now."`
-	Gaps    cameraGapsCommand   `cmd:"" help:"List the intervals without video and their causes."`
-	Import  cameraImportCommand `cmd:"" help:"Admit or update the cameras of a CSV file."`
-	Export  cameraExportCommand `cmd:"" help:"Write all cameras as CSV, without passwords."`
-	Options `embed:""`
+	Add      cameraAddCommand      `cmd:"" aliases:"set" help:"Admit a camera, or change the given fields of one."`
+	List     cameraListCommand     `cmd:"" help:"List cameras with their state."`
+	Show     cameraShowCommand     `cmd:"" help:"Show a camera's fields, state and queue at each stage."`
+	Remove   cameraRemoveCommand   `cmd:"" help:"Stop recording a camera. Its video stays until it expires."`
+	Probe    cameraProbeCommand    `cmd:"" help:"Connect from a capture node and say why a stream does not work."`
+	Discover cameraDiscoverCommand `cmd:"" help:"Find ONVIF devices from a capture node, and write a CSV file that imports."`
+	Disarm   cameraDisarmCommand   `cmd:"" help:"Suspend alerts for a bounded time."`
+	Arm      cameraArmCommand      `cmd:"" help:"End a suspension now."`
+	Gaps     cameraGapsCommand     `cmd:"" help:"List the intervals without video and their causes."`
+	Import   cameraImportCommand   `cmd:"" help:"Admit or update the cameras of a CSV file."`
+	Export   cameraExportCommand   `cmd:"" help:"Write all cameras as CSV, without passwords."`
+	Options  `embed:""`
 }
 
 // CameraArgument names one camera.
@@ -77,6 +78,9 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 		{"Analysis", joinNonEmpty(camera.AnalysisState, camera.AnalysisMessage)},
 		{"Detector", fmt.Sprintf("%s at %.1f fps", camera.Detector, camera.SamplingFPS)}, {"Zones", len(camera.Zones)},
 		{"Frames", fmt.Sprintf("%d analyzed, %d skipped", camera.FramesAnalyzed, camera.FramesSkipped)},
+	}
+	if camera.ONVIFURL != "" {
+		rows = append(rows, []any{"ONVIF", fmt.Sprintf("%s, sensor %d", camera.ONVIFURL, max(camera.ONVIFSensor, 1))})
 	}
 	if camera.CredentialsPending {
 		rows = append(rows, []any{

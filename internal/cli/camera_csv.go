@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -25,6 +26,8 @@ type cameraImportCommand struct {
 	Confirm         bool     `help:"Accept shorter retentions, which delete stored video."`
 	AllowSharedURLs bool     `name:"allow-shared-urls" help:"Accept several cameras with one stream URL."`
 	Encoding        string   `default:"utf-8" help:"Encoding of a file without a byte order mark, such as windows-1252 or gbk."`
+	// The password is for the rows that have a username and no password.
+	PasswordOptions
 }
 
 type importResult struct {
@@ -40,6 +43,13 @@ type batchFunction func(context.Context, []api.CameraInput) ([]api.CameraResult,
 
 func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	defer c.File.Close()
+	if c.PasswordStdin && c.File == os.Stdin {
+		return errors.New("--password-stdin and the file both use standard input: give the file's name")
+	}
+	password, err := c.readPassword(ctx)
+	if err != nil {
+		return err
+	}
 	table, err := runUntilCanceled(ctx, func() (*cameracsv.Table, error) { return cameracsv.Read(c.File, c.Encoding) })
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File.Name(), err)
@@ -52,8 +62,8 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	for index := range existing {
-		if existing[index].State == "removed" { // Only a row with a main_url admits it again.
-			existing[index].MainURL = ""
+		if existing[index].State == "removed" { // Only a row with a main_url or an onvif_url admits it again.
+			existing[index].MainURL, existing[index].ONVIFURL, existing[index].ONVIFSensor = "", "", 0
 		}
 	}
 	entries, cellErrors := table.BuildEntries(existing)
@@ -63,7 +73,10 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 		cellErrors = append(cellErrors, urlErrors...)
 	}
 	for index := range entries {
-		entries[index].Camera.Confirm = c.Confirm
+		camera := &entries[index].Camera
+		if camera.Confirm = c.Confirm; camera.Username != "" {
+			camera.Password = cmp.Or(camera.Password, password)
+		}
 	}
 	result := &importResult{Errors: append([]*cameracsv.CellError{}, cellErrors...)}
 	if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {

@@ -16,9 +16,11 @@ import (
 
 type cameraAddCommand struct {
 	CameraArgument
-	MainURL  *string `placeholder:"URL" help:"RTSP URL of the recorded stream. A new camera requires it."`
+	MainURL  *string `placeholder:"URL" help:"RTSP URL of the recorded stream. A new camera requires it or --onvif."`
 	SubURL   *string `placeholder:"URL" help:"RTSP URL of the analyzed stream. Without it there is no analysis."`
-	Username *string `help:"User name of the camera's RTSP server."`
+	ONVIF    *string `name:"onvif" placeholder:"URL" help:"The device's address or ONVIF service, from which both URLs are read now. \"\" keeps the URLs and forgets the device."`
+	Sensor   *int    `placeholder:"1" help:"Number of the video source of an ONVIF device that has several."`
+	Username *string `help:"User name of the camera's RTSP server and ONVIF service."`
 	PasswordOptions
 	Name         *string  `help:"Name that operators see."`
 	Site         *string  `help:"Site, by which access is limited and coverage is grouped."`
@@ -37,10 +39,10 @@ type cameraAddCommand struct {
 func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	camera, err := s.GetCamera(ctx, c.ID)
 	isNew, spec := apiclient.GetStatusCode(err) == http.StatusNotFound, camera.CameraSpec
-	switch {
-	case isNew && c.MainURL == nil:
-		return fmt.Errorf("camera %q does not exist: give --main-url to admit it", c.ID)
-	case camera.State == "removed" && c.MainURL == nil:
+	switch hasSource := c.MainURL != nil || c.ONVIF != nil; {
+	case isNew && !hasSource:
+		return fmt.Errorf("camera %q does not exist: give --main-url or --onvif to admit it", c.ID)
+	case camera.State == "removed" && !hasSource:
 		return fmt.Errorf("camera %q is removed: give --main-url to admit it again", c.ID)
 	case !isNew && err != nil:
 		return err
@@ -60,6 +62,13 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	if err := c.applyDetectionFlags(&spec); err != nil {
 		return err
 	}
+	setIfGiven(&spec.ONVIFURL, c.ONVIF)
+	if c.ONVIF != nil && spec.ONVIFURL == "" {
+		spec.ONVIFSensor = 0
+	} else if (c.ONVIF != nil || c.Sensor != nil) && c.MainURL == nil && spec.ONVIFURL != "" {
+		spec.MainURL, spec.SubURL = "", ""
+	}
+	setIfGiven(&spec.ONVIFSensor, c.Sensor)
 	setIfGiven(&spec.MainURL, c.MainURL)
 	setIfGiven(&spec.SubURL, c.SubURL)
 	setIfGiven(&spec.Username, c.Username)
@@ -81,6 +90,9 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	}
 	if camera, err = s.PutCameraIf(ctx, precondition, c.ID, spec); err != nil {
 		return err
+	}
+	for _, warning := range camera.Warnings {
+		printNote("Warning: %s.", warning)
 	}
 	return s.printResult(camera, "%s %s, on %s.", verb, camera.ID, camera.Owner)
 }

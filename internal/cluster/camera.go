@@ -83,6 +83,10 @@ type CameraSpec struct {
 	ZoneSettings []ZoneSettings `cbor:"ZoneSettings,omitempty"` // by zone index; may be shorter than Zones
 	// Retention replaces Settings.Retention unless it is zero.
 	Retention time.Duration `cbor:"Retention,omitempty" since:"3" api:"retention"`
+	// ONVIFURL is the device service from which MainURL and SubURL were read, for the sensor with the number ONVIFSensor.
+	// Zero is the first.
+	ONVIFURL    string `cbor:"ONVIFURL,omitempty" since:"3" api:"onvif_url"`
+	ONVIFSensor int    `cbor:"ONVIFSensor,omitempty" since:"3" api:"onvif_sensor"`
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.

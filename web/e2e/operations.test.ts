@@ -139,7 +139,7 @@ test('an admin adds a camera and a user, who sees one site until deleted', async
   await dialog.getByLabel('ID').fill('harbor-1');
   await dialog
     .getByLabel('Main stream URL')
-    .fill((await cluster.requestJson<Camera>('GET', '/cameras/central-2')).main_url);
+    .fill((await cluster.requestJson<Camera>('GET', '/cameras/central-2')).main_url ?? '');
   await getButton(dialog, 'Probe streams').click();
   await dialog.getByText('320×180').waitFor();
   await getButton(dialog, 'Save').click();
@@ -217,7 +217,7 @@ test("a save from an outdated screen does not undo another admin's change", asyn
 });
 
 test('a corrected URL is probed with the stored password, and a wrong URL is never shown as recording', async () => {
-  const { main_url } = await cluster.requestJson<Camera>('GET', '/cameras/harbor-1');
+  const { main_url = '' } = await cluster.requestJson<Camera>('GET', '/cameras/harbor-1');
   const gateUrl = main_url.replace('harbor-1', 'gate');
   await cluster.requestJson('PUT', '/cameras/gate', {
     main_url: `${main_url}-wrong`,

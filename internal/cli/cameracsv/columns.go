@@ -19,6 +19,7 @@ import (
 const (
 	idColumn       = "id"
 	mainURLColumn  = "main_url"
+	onvifURLColumn = "onvif_url"
 	usernameColumn = "username"
 	passwordColumn = "password"
 )
@@ -68,6 +69,8 @@ var columns = []column{
 	{name: "retention", parse: parseRetention, format: func(c *fields) string { return c.Retention }},
 	newNumberColumn("rotation", 0, 270, func(c *fields) *int { return &c.Rotation }),
 	{name: "ignore_regions", parse: parseIgnoreRegions, format: func(c *fields) string { return formatList(c.IgnoreRegions) }},
+	newTextColumn(onvifURLColumn, func(c *fields) *string { return &c.ONVIFURL }, "onvif", "onvifaddress"),
+	newNumberColumn("onvif_sensor", 0, 256, func(c *fields) *int { return &c.ONVIFSensor }),
 }
 
 var (

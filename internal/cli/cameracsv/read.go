@@ -49,7 +49,7 @@ func (r row) getCell(index int) string {
 }
 
 // streamURLCell also matches a cell of a row with another delimiter.
-var streamURLCell = regexp.MustCompile(`(?i)(^|[` + delimiters + `])[ "]*rtsps?://`)
+var streamURLCell = regexp.MustCompile(`(?i)(^|[` + delimiters + `])[ "]*(rtsps?://|https?://[^\s"]*/onvif/)`)
 
 func (r row) hasStreamURL() bool { return slices.ContainsFunc(r.cells, streamURLCell.MatchString) }
 

@@ -55,7 +55,7 @@ func (u streamUsers) addCamera(camera api.CameraInput) (column, otherID string) 
 		switch ids := u[stream]; {
 		case stream == "" || slices.Contains(ids, camera.ID):
 		case len(ids) > 0:
-			return []string{mainURLColumn, "sub_url"}[index], ids[0]
+			return []string{mainURLColumn, "sub_url", onvifURLColumn}[index], ids[0]
 		default:
 			u[stream] = []string{camera.ID}
 		}
@@ -63,14 +63,18 @@ func (u streamUsers) addCamera(camera api.CameraInput) (column, otherID string) 
 	return "", ""
 }
 
-// listStreams returns the main and the sub URL without credentials, default port and letter case in the host.
+// listStreams returns the main and the sub URL without credentials, default port and letter case in the host, and then
+// the ONVIF sensor.
 func listStreams(spec api.CameraSpec) []string {
-	streams := []string{spec.MainURL, spec.SubURL}
+	streams := []string{spec.MainURL, spec.SubURL, spec.ONVIFURL}
 	for index, text := range streams {
 		if parts := streamURLParts.FindStringSubmatch(text); parts != nil {
 			path := passwordParameter.ReplaceAllString(strings.TrimSuffix(parts[2], "/"), "$1=$2")
 			streams[index] = strings.TrimSuffix(strings.ToLower(parts[1]), ":554") + path
 		}
+	}
+	if spec.ONVIFURL != "" {
+		streams[2] = fmt.Sprint(strings.TrimSuffix(streams[2], api.DefaultONVIFPath), " ", max(spec.ONVIFSensor, 1))
 	}
 	return streams
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/faircam/faircam/internal/api"
@@ -113,10 +114,11 @@ func (t *Table) NewError(row int, field, value, message string) *CellError {
 }
 
 // Write writes every field except the password, in a form that Read converts back exactly.
-func Write(output io.Writer, cameras []api.Camera) error {
+// Given columnNames, it writes only those.
+func Write(output io.Writer, cameras []api.Camera, columnNames ...string) error {
 	records := make([][]string, len(cameras)+1)
 	for _, exported := range columns {
-		if exported.format == nil {
+		if exported.format == nil || len(columnNames) > 0 && !slices.Contains(columnNames, exported.name) {
 			continue
 		}
 		records[0] = append(records[0], exported.name)

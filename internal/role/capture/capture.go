@@ -168,6 +168,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, cameras.listNextKeyframes)
 	captureapi.ServeLive(env.Server, cameras.findLiveFeed)
 	captureapi.Probe.Handle(env.Server, rpc.FromGateway, shared.probeStream)
+	captureapi.ReadDevice.Handle(env.Server, rpc.FromGateway, readDevice)
+	captureapi.DiscoverDevices.Handle(env.Server, rpc.FromGateway, discoverDevices)
 	cameras.registerMetrics()
 	env.SetReady(true)
 	cameras.run(ctx)

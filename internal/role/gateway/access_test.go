@@ -33,6 +33,7 @@ var expectedAccess = map[string]string{
 	"disarm_zone":          "operator",
 	"arm_zone":             "operator",
 	"probe_camera":         "operator",
+	"discover_devices":     "admin",
 	"probe_spec":           "admin",
 	"put_camera":           "admin",
 	"put_cameras":          "admin",

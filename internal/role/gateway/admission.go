@@ -23,6 +23,7 @@ const (
 func (s *cameraService) addAdmissionRoutes(routes *router) {
 	addRoute(routes, route{
 		id: "put_camera", method: http.MethodPut, path: "/cameras/{id}", role: auth.RoleAdmin, createsCamera: true,
+		timeout: probeTimeout,
 		summary: "Admit or update a camera; a refusal is 503 with Retry-After and the exhausted resource",
 	}, s.putCamera)
 	addRoute(routes, route{
@@ -79,6 +80,10 @@ func (s *cameraService) putCamera(call *request, input *putCameraInput) (*tagged
 	if err != nil {
 		return nil, err
 	}
+	warnings, err := s.readStreams(call, &put.Spec)
+	if err != nil {
+		return nil, err
+	}
 	call.auditDetail = cameraspec.DescribeChange(call.camera.Spec, put.Spec)
 	results, err := s.control.PutCameras(call, []controlclient.CameraPut{put}, false)
 	if err != nil {
@@ -88,10 +93,13 @@ func (s *cameraService) putCamera(call *request, input *putCameraInput) (*tagged
 		return nil, results[0].Err
 	}
 	call.camera = *results[0].Camera
-	if results[0].Created {
-		return replyWithCamera(s.convertCamera(monitor.NewUnreportedCamera(&call.camera)))
+	live := monitor.NewUnreportedCamera(&call.camera)
+	if !results[0].Created {
+		live = s.cameras.GetStatus(call, &call.camera)
 	}
-	return replyWithCamera(s.convertCamera(s.cameras.GetStatus(call, &call.camera)))
+	camera := s.convertCamera(live)
+	camera.Warnings = slices.Concat(camera.Warnings, warnings)
+	return replyWithCamera(camera)
 }
 
 type putCamerasInput struct {
@@ -135,6 +143,7 @@ func (s *cameraService) putOwnCameras(call *request, input *putCamerasInput,
 			puts = append(puts, put)
 		}
 	}
+	puts = s.readStreamsOfBatch(call, puts, func(id string, err error) { results[firstIndexes[id]].Problem = convertError(err) })
 	changes := convertSlice(puts, func(put controlclient.CameraPut) string {
 		stored, _ := s.control.GetCamera(put.ID)
 		return cameraspec.DescribeChange(stored.Spec, put.Spec)

@@ -42,6 +42,7 @@ func (s *cameraService) addRoutes(routes *router) {
 	s.addCameraRoutes(routes)
 	s.addAdmissionRoutes(routes)
 	s.addProbeRoutes(routes)
+	s.addDiscoveryRoutes(routes)
 	s.addZoneRoutes(routes)
 	s.addSiteRoutes(routes)
 }

@@ -47,22 +47,31 @@ func (s *cameraService) probeSpec(call *request, input *probeSpecInput) (*probeR
 	if len(fieldErrors) > 0 {
 		return nil, newFieldsProblem(http.StatusUnprocessableEntity, fieldErrors)
 	}
+	if _, err := s.readStreams(call, &spec); err != nil {
+		return nil, err
+	}
 	return s.probeStreams(call, spec)
 }
 
-func (s *cameraService) probeStreams(call *request, spec cluster.CameraSpec) (*probeReply, error) {
-	call.auditDetail = cameraspec.RedactURL(spec.MainURL)
+// chooseCaptureNode returns the node preferredName if it is up, and otherwise a random one that is.
+func (s *cameraService) chooseCaptureNode(preferredName string) (cluster.Node, error) {
 	nodes := slices.DeleteFunc(s.control.ListNodes(cluster.RoleCapture), func(node cluster.Node) bool {
 		return node.DownSince != 0
 	})
 	if len(nodes) == 0 {
-		return nil, newProblem(http.StatusServiceUnavailable, "no capture node is up: start one, then probe again")
+		return cluster.Node{}, newProblem(http.StatusServiceUnavailable, "no capture node is up: start one, then try again")
 	}
-	node := nodes[rand.N(len(nodes))]
-	if index := slices.IndexFunc(nodes, func(node cluster.Node) bool {
-		return node.Name == call.camera.Owner
-	}); index >= 0 {
-		node = nodes[index]
+	if index := slices.IndexFunc(nodes, func(node cluster.Node) bool { return node.Name == preferredName }); index >= 0 {
+		return nodes[index], nil
+	}
+	return nodes[rand.N(len(nodes))], nil
+}
+
+func (s *cameraService) probeStreams(call *request, spec cluster.CameraSpec) (*probeReply, error) {
+	call.auditDetail = cameraspec.RedactURL(spec.MainURL)
+	node, err := s.chooseCaptureNode(call.camera.Owner)
+	if err != nil {
+		return nil, err
 	}
 	results := []api.ProbeResult{{Stream: "main", URL: spec.MainURL}}
 	if spec.SubURL != "" {

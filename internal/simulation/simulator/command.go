@@ -26,6 +26,7 @@ type Command struct {
 	Listen        string        `default:"127.0.0.1:8554" help:"RTSP and RTSPS address."`
 	AdvertiseHost string        `placeholder:"HOST" help:"Host in camera URLs. The default is the host of --listen."`
 	ControlListen string        `default:"127.0.0.1:0" help:"Address of the HTTP control API. Beyond loopback, set a token in FAIRCAM_SIMULATOR_TOKEN."`
+	ONVIFListen   string        `name:"onvif-listen" placeholder:"ADDRESS" help:"Serve each camera by ONVIF at /ID/onvif/device_service, and all as one device."`
 	Seed          uint64        `default:"1" help:"Seed of the padding bytes and the random intrusions."`
 	LatenessLimit time.Duration `default:"250ms" help:"Lateness above which the simulator reports that it fell behind."`
 	ReadyFile     string        `placeholder:"FILE" help:"Write the bound addresses to this JSON file once the simulator is serving."`
@@ -46,7 +47,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	simulator, err := Start(Options{
 		Seed: c.Seed, ListenAddress: c.Listen, AdvertiseHost: c.AdvertiseHost, LatenessLimit: c.LatenessLimit,
-		ControlAddress: c.ControlListen, ControlToken: os.Getenv(TokenVariable), Cameras: configs,
+		ControlAddress: c.ControlListen, ControlToken: os.Getenv(TokenVariable), Cameras: configs, ONVIFAddress: c.ONVIFListen,
 	})
 	if err != nil {
 		return err

@@ -108,6 +108,10 @@ type Behavior struct {
 	DigestQOP bool `json:"digest_qop,omitzero" yaml:"digest_qop"`
 	// NonceLifetime is the age at which a Digest nonce is refused with stale=true. Zero is unlimited.
 	NonceLifetime time.Duration `json:"nonce_lifetime,omitzero" yaml:"nonce_lifetime"`
+	// ONVIFMedia1 offers only the Media service, and GetCapabilities in place of GetServices.
+	ONVIFMedia1 bool `json:"onvif_media1,omitzero" yaml:"onvif_media1"`
+	// ONVIFUsernameToken requires a WS-Security token from within 5 s of the camera's clock, in place of Authentication.
+	ONVIFUsernameToken bool `json:"onvif_username_token,omitzero" yaml:"onvif_username_token"`
 	// TLS serves the camera over RTSPS only, with the self-signed certificate in Status.
 	TLS bool `json:"tls,omitzero" yaml:"tls"`
 	// RedirectCount is the number of same-host redirects before DESCRIBE succeeds.

@@ -35,6 +35,9 @@ type Options struct {
 	AdvertiseHost string
 	// ControlAddress is the address of the HTTP control API. Empty disables the API.
 	ControlAddress string
+	// ONVIFAddress, unless empty, serves each camera as a device at /ID/onvif/device_service, and all of them as the sensors
+	// of one device at /onvif/device_service, which behaves like the first camera.
+	ONVIFAddress string
 	// ControlToken is the API's bearer token. It is required unless ControlAddress is loopback.
 	ControlToken string
 	// LatenessLimit is the lateness above which the simulator reports that it fell behind.

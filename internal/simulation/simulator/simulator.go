@@ -28,6 +28,7 @@ type Simulator struct {
 	certificate   certificate
 	controlServer *http.Server
 	controlURL    string
+	onvifAddress  string
 	ctx           context.Context
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
@@ -76,8 +77,8 @@ func (s *Simulator) startServers() (err error) {
 		return err
 	}
 	s.goroutines.Go(func() { s.acceptConnections(listener) })
-	if s.options.ControlAddress == "" {
-		return nil
+	if err := s.startONVIF(); err != nil || s.options.ControlAddress == "" {
+		return err
 	}
 	controlListener, err := listenControl(s.options.ControlAddress, s.options.ControlToken)
 	if err != nil {

@@ -20,7 +20,7 @@ const DEFAULT_SPEC: CameraSpec = {
   detector: '',
   zones: [],
 };
-const CONNECTION_FIELDS = ['main_url', 'sub_url', 'username', 'password', 'tls_fingerprint'] as const;
+const CONNECTION_FIELDS = ['main_url', 'sub_url', 'username', 'password', 'tls_fingerprint', 'onvif_url'] as const;
 
 /** Edits camera, or adds one when it is undefined. */
 export function CameraDialog({ camera }: { camera?: Camera }) {
@@ -28,9 +28,16 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
   const [fields, setFields] = useState<CameraSpec>(camera ?? DEFAULT_SPEC);
   const [bitrate, setBitrate] = useState(String(fields.bitrate_mbps));
   const [detectionDraft, setDetectionDraft] = useState(() => createDetectionDraft(fields.detection));
-  const spec = { ...fields, bitrate_mbps: Number(bitrate), password: fields.password || undefined };
+  const spec = {
+    ...fields,
+    bitrate_mbps: Number(bitrate),
+    password: fields.password || undefined,
+    onvif_sensor: fields.onvif_url ? fields.onvif_sensor : undefined,
+  };
   const hasSchedule = fields.zone_settings?.some(({ schedule }) => schedule?.length);
-  const connection = Object.fromEntries(CONNECTION_FIELDS.map((name) => [name, spec[name]]));
+  const connection = Object.fromEntries(
+    [...CONNECTION_FIELDS, 'onvif_sensor' as const].map((name) => [name, spec[name]]),
+  );
   const bindText = (name: 'name' | 'site' | 'detector' | 'retention' | (typeof CONNECTION_FIELDS)[number]) => ({
     value: fields[name] ?? '',
     onChange: (value: string) => setFields((previous) => ({ ...previous, [name]: value })),
@@ -60,13 +67,19 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         />
         <TextField label="Name" {...bindText('name')} />
       </div>
-      <TextField label="Main stream URL" placeholder="rtsp://192.0.2.10/main" required {...bindText('main_url')} />
+      <TextField label="ONVIF address" hint="Fills in empty stream URLs on saving." {...bindText('onvif_url')} />
+      <TextField
+        label="Main stream URL"
+        placeholder="rtsp://192.0.2.10/main"
+        required={!fields.onvif_url}
+        {...bindText('main_url')}
+      />
       <TextField
         label="Substream URL"
         hint="Without it, the camera is recorded but raises no alerts."
         {...bindText('sub_url')}
       />
-      {/^rtsps:/i.test(fields.main_url) && (
+      {[fields.main_url, fields.onvif_url].some((url) => /^(rtsps|https):/i.test(url ?? '')) && (
         <TextField
           label="Certificate fingerprint"
           hint="Hex SHA-256 of a self-signed certificate."

@@ -10,6 +10,7 @@ const ACTION_LABELS: Record<string, string> = {
   put_output: 'Save output',
   put_layout: 'Save layout',
   probe_spec: 'Probe unsaved camera',
+  discover_devices: 'Discover devices',
   read_hls_segment: 'Download recording for playback',
   export_video: 'Export MP4 only',
   export_evidence: 'Export signed manifest',

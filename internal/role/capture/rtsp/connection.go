@@ -13,6 +13,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/httpauth"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 type connection struct {
 	socket        Socket
 	conn          net.Conn // socket, or TLS over it
-	authenticator authenticator
+	authenticator httpauth.Authenticator
 	sessionID     string
 	requestCount  int
 	hasResponse   bool
@@ -47,7 +48,7 @@ func (c *connection) sendRequest(method base.Method, url *base.URL, extra base.H
 	if c.sessionID != "" {
 		header["Session"] = base.HeaderValue{c.sessionID}
 	}
-	if authorization := c.authenticator.buildAuthorization(string(method), url.String()); authorization != "" {
+	if authorization := c.authenticator.BuildAuthorization(string(method), url.String()); authorization != "" {
 		header["Authorization"] = base.HeaderValue{authorization}
 	}
 	encoded, err := base.Request{Method: method, URL: url, Header: header}.Marshal()
@@ -118,7 +119,7 @@ func (c *connection) isFinalResponse(reply *response) bool {
 // roundTrip sends a request and waits for its response, answering authentication challenges.
 func (c *connection) roundTrip(method base.Method, url *base.URL, header base.Header) (reply *response, err error) {
 	for challengeCount := 0; ; challengeCount++ {
-		if beginLogin := c.beginLogin; beginLogin != nil && c.authenticator.scheme != schemeNone {
+		if beginLogin := c.beginLogin; beginLogin != nil && c.authenticator.IsChallenged() {
 			c.beginLogin = nil
 			finish, loginErr := beginLogin()
 			if loginErr != nil {
@@ -152,24 +153,10 @@ func getLoginError(method base.Method, reply *response, err error) error {
 	}
 }
 
-// acceptChallenge reports whether a request that was challenged challengeCount times before should be
-// repeated. Cameras lock an account after a few failures, so only an expired nonce or a second digest
-// algorithm earns a third try.
+// acceptChallenge reports whether a request that was challenged challengeCount times before should be repeated.
 func (c *connection) acceptChallenge(reply *response, challengeCount int) bool {
-	if reply.status != base.StatusUnauthorized {
-		return false
-	}
-	rejected, challenges := c.authenticator.scheme, reply.header.Values("WWW-Authenticate")
-	switch {
-	case challengeCount > 1 || !c.authenticator.acceptChallenges(challenges):
-		return false
-	case challengeCount == 0 || c.authenticator.isNonceStale():
-		return true
-	default:
-		c.authenticator.isSHA256Rejected = rejected == schemeDigestSHA256
-		return c.authenticator.isSHA256Rejected && c.authenticator.acceptChallenges(challenges) &&
-			c.authenticator.scheme == schemeDigestMD5
-	}
+	return reply.status == base.StatusUnauthorized &&
+		c.authenticator.AcceptRejection(reply.header.Values("WWW-Authenticate"), challengeCount)
 }
 
 func (c *connection) readResponse() (*response, error) {

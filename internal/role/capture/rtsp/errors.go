@@ -33,3 +33,9 @@ func GetCause(err error) cluster.GapCause {
 	}
 	return cluster.CauseCameraUnreachable
 }
+
+// IsClassified reports whether err is one of this package's explanations, which quote nothing that a camera has sent.
+func IsClassified(err error) bool {
+	_, isClassified := errors.AsType[*causeError](err)
+	return isClassified
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/httpauth"
 )
 
 const (
@@ -42,9 +43,9 @@ func negotiateStream(ctx context.Context, attempt *handshake) (*negotiation, err
 	}
 	target := configured.CloneWithoutCredentials()
 	for range maxRedirectCount + 1 {
-		var credentials authenticator
+		var credentials httpauth.Authenticator
 		if strings.EqualFold(getAddress(target), getAddress(configured)) {
-			credentials = authenticator{username: attempt.Username, password: attempt.Password}
+			credentials = httpauth.New(attempt.Username, attempt.Password)
 		}
 		result, location, err := negotiateWithHost(ctx, target, credentials, attempt)
 		if location == "" {
@@ -62,7 +63,7 @@ func negotiateStream(ctx context.Context, attempt *handshake) (*negotiation, err
 }
 
 // negotiateWithHost returns either a result, the location of a redirect, or an error.
-func negotiateWithHost(ctx context.Context, target *base.URL, credentials authenticator, attempt *handshake) (*negotiation,
+func negotiateWithHost(ctx context.Context, target *base.URL, credentials httpauth.Authenticator, attempt *handshake) (*negotiation,
 	string, error) {
 	socket, err := attempt.dialSocket(ctx, getAddress(target))
 	if err != nil {
@@ -73,7 +74,7 @@ func negotiateWithHost(ctx context.Context, target *base.URL, credentials authen
 	result.observeResponse = attempt.observeResponse
 	result.beginLogin = func() (func(error), error) { return attempt.beginLogin(ctx) }
 	if target.Scheme == "rtsps" {
-		result.conn, err = startTLS(ctx, socket, target.Hostname(), attempt.TLSFingerprint)
+		result.conn, err = StartTLS(ctx, socket, target.Hostname(), attempt.TLSFingerprint)
 	}
 	var location string
 	if err == nil {

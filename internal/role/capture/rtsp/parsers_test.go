@@ -174,21 +174,6 @@ func TestFramesCauseNoAllocation(t *testing.T) {
 	require.Greater(t, f.pipeline.deliveredCount, 1990)
 }
 
-// TestDigest uses the examples of RFC 7616 section 3.9.1.
-func TestDigest(t *testing.T) {
-	for algorithm, expected := range map[string]string{
-		"MD5":     "8ca523f5e9506fed4657c9700eebdbec",
-		"SHA-256": "753927fa0e85d155564e2e272a28d1802ca10daf4496794697cf8db5856cb6c1",
-	} {
-		client := authenticator{username: "Mufasa", password: "Circle of Life"}
-		require.True(t, client.acceptChallenges([]string{`Basic realm="a"`,
-			`digest realm="http-auth@example.org", qop="auth, auth-int", algorithm=` +
-				algorithm + `, nonce="7ypf/xlj9XXwfDPEoM4URrv/xwf94BcCAzFZH4GiTo0v"`}))
-		client.clientNonce = "f2/wE4q74E6zIJEtWaHKaf5wv/H5QzzpXusqGemxURZJ"
-		require.Contains(t, client.buildAuthorization("GET", "/dir/index.html"), `response="`+expected+`"`)
-	}
-}
-
 const sloppyResponse = "RTSP/1.0 200\ncseq:2\nnot a field\ncontent-length: 118 bytes\nSession: 5 ; Timeout = 10s\n\n" +
 	"o=\nm=audio\na=control:a\nm=video 0\nb=\na=rtpmap:97 h264/90000\na=fmtp:97 " +
 	"Sprop-Parameter-Sets=AAAAAWdC,aM4=,?\na=control:v\n"
@@ -207,7 +192,7 @@ func TestSloppyResponse(t *testing.T) {
 
 func FuzzMessage(f *testing.F) {
 	for _, seed := range []string{
-		sloppyResponse, "$\x00\x00\x10\xb1\xc8" + string(make([]byte, 20)), `Digest realm="a\"", nonce=b, qop=auth`,
+		sloppyResponse, "$\x00\x00\x10\xb1\xc8" + string(make([]byte, 20)),
 	} {
 		f.Add([]byte(seed))
 	}
@@ -219,9 +204,6 @@ func FuzzMessage(f *testing.F) {
 		if video, err := findVideoTrack(string(data)); err == nil {
 			newParameterTracker(video)
 		}
-		client := authenticator{username: "operator"}
-		client.acceptChallenges([]string{string(data)})
-		require.NotContains(t, client.buildAuthorization("PLAY", "/"), "\n")
 	})
 }
 

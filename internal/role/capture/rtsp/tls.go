@@ -14,8 +14,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// startTLS verifies the camera's certificate against fingerprint, or else against the system roots.
-func startTLS(ctx context.Context, conn net.Conn, serverName, fingerprint string) (net.Conn, error) {
+// StartTLS verifies the camera's certificate against fingerprint, or else against the system roots.
+func StartTLS(ctx context.Context, conn net.Conn, serverName, fingerprint string) (net.Conn, error) {
 	config := &tls.Config{ServerName: serverName}
 	if expected := strings.ReplaceAll(fingerprint, ":", ""); expected != "" {
 		config.InsecureSkipVerify = true

@@ -44,7 +44,8 @@ type parser struct {
 }
 
 // Parse returns the spec to store for input, or every error in it. stored is the camera's current
-// spec, from which an omitted or redacted password is taken.
+// spec, from which an omitted or redacted password is taken. If the result has no MainURL, the caller must read
+// the device at its ONVIFURL and call ApplySensor.
 func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec, []api.FieldError) {
 	p := &parser{stored: stored, hasPassword: input.Password != nil}
 	if !idPattern.MatchString(input.ID) {
@@ -71,10 +72,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 		p.addError("body.bitrate_mbps", input.BitrateMbps,
 			"use the main stream's rate in Mbit/s, above 0 and at most 100000, such as 4")
 	}
-	p.spec.MainURL = p.parseURL("body.main_url", input.MainURL, stored.MainURL)
-	if strings.TrimSpace(input.SubURL) != "" {
-		p.spec.SubURL = p.parseURL("body.sub_url", input.SubURL, stored.SubURL)
-	}
+	p.parseSources(input.CameraSpec)
 	p.spec.ZoneSettings = p.parseZoneSettings(input.ZoneSettings, len(input.Zones))
 	p.checkObjectAreas()
 	p.checkTexts()
@@ -142,10 +140,11 @@ func (p *parser) keepStoredPassword() {
 	if len(p.fieldErrors) > 0 || p.hasPassword || p.stored.Password == "" || p.spec.Username == "" {
 		return
 	}
-	storedHosts := []string{"", getHostname(p.stored.MainURL), getHostname(p.stored.SubURL)}
+	storedHosts := []string{"", getHostname(p.stored.MainURL), getHostname(p.stored.SubURL), getHostname(p.stored.ONVIFURL)}
 	if strings.TrimSpace(p.spec.Username) != strings.TrimSpace(p.stored.Username) ||
 		!slices.Contains(storedHosts, getHostname(p.spec.MainURL)) ||
-		!slices.Contains(storedHosts, getHostname(p.spec.SubURL)) {
+		!slices.Contains(storedHosts, getHostname(p.spec.SubURL)) ||
+		!slices.Contains(storedHosts, getHostname(p.spec.ONVIFURL)) {
 		p.addError("body.password", nil,
 			"the stored password is kept only for the same username and host: send the password again")
 		return

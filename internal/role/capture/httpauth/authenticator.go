@@ -1,4 +1,5 @@
-package rtsp
+// Package httpauth answers the authentication challenges that RTSP and HTTP have in common.
+package httpauth
 
 import (
 	"crypto/md5"
@@ -29,8 +30,8 @@ var (
 	quotedTextDecoder = strings.NewReplacer(`\\`, `\`, `\"`, `"`)
 )
 
-// authenticator answers Basic (RFC 7617) and Digest (RFC 2069 and RFC 7616) challenges.
-type authenticator struct {
+// Authenticator answers Basic (RFC 7617) and Digest (RFC 2069 and RFC 7616) challenges. The zero value has no credentials.
+type Authenticator struct {
 	username, password string
 	scheme             scheme
 	challenge          map[string]string
@@ -40,9 +41,35 @@ type authenticator struct {
 	isSHA256Rejected bool
 }
 
+// New returns an authenticator that has not been challenged.
+func New(username, password string) Authenticator {
+	return Authenticator{username: username, password: password}
+}
+
+// IsChallenged reports whether BuildAuthorization returns credentials.
+func (a *Authenticator) IsChallenged() bool { return a.scheme != schemeNone }
+
+// IsBasic reports whether BuildAuthorization would disclose the password.
+func (a *Authenticator) IsBasic() bool { return a.scheme == schemeBasic }
+
+// AcceptRejection takes the WWW-Authenticate values of a 401, and reports whether a request that was challenged
+// challengeCount times before should be repeated. Cameras lock an account after a few failures, so only an expired nonce or
+// a second digest algorithm earns a third try.
+func (a *Authenticator) AcceptRejection(challenges []string, challengeCount int) bool {
+	switch rejected := a.scheme; {
+	case challengeCount > 1 || !a.acceptChallenges(challenges):
+		return false
+	case challengeCount == 0 || a.isNonceStale():
+		return true
+	default:
+		a.isSHA256Rejected = rejected == schemeDigestSHA256
+		return a.isSHA256Rejected && a.acceptChallenges(challenges) && a.scheme == schemeDigestMD5
+	}
+}
+
 // acceptChallenges selects the strongest of the WWW-Authenticate values. It returns false if there are
 // no credentials or no supported challenge.
-func (a *authenticator) acceptChallenges(values []string) bool {
+func (a *Authenticator) acceptChallenges(values []string) bool {
 	if a.username == "" && a.password == "" {
 		return false
 	}
@@ -85,8 +112,8 @@ func parseChallenge(value string) (scheme, map[string]string) {
 	}
 }
 
-// buildAuthorization returns the Authorization value of a request, or "" before the first challenge.
-func (a *authenticator) buildAuthorization(method, uri string) string {
+// BuildAuthorization returns the Authorization value of a request, or "" before the first challenge.
+func (a *Authenticator) BuildAuthorization(method, uri string) string {
 	switch a.scheme {
 	case schemeNone:
 		return ""
@@ -116,7 +143,7 @@ func (a *authenticator) buildAuthorization(method, uri string) string {
 		extra)
 }
 
-func (a *authenticator) computeDigest(fields ...string) string {
+func (a *Authenticator) computeDigest(fields ...string) string {
 	input := []byte(strings.Join(fields, ":"))
 	if a.scheme == schemeDigestSHA256 {
 		return fmt.Sprintf("%x", sha256.Sum256(input))
@@ -126,4 +153,4 @@ func (a *authenticator) computeDigest(fields ...string) string {
 
 func quoteText(text string) string { return `"` + quotedTextEscaper.Replace(text) + `"` }
 
-func (a *authenticator) isNonceStale() bool { return strings.EqualFold(a.challenge["stale"], "true") }
+func (a *Authenticator) isNonceStale() bool { return strings.EqualFold(a.challenge["stale"], "true") }

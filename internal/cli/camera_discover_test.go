@@ -1,0 +1,57 @@
+package cli_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/simulation/simulator"
+	"github.com/faircam/faircam/internal/testutil/clitest"
+)
+
+func TestCamerasAreRecordedFromAnAddressAndAPassword(t *testing.T) {
+	t.Parallel()
+	configs := simulator.NewDemoCameras(3)
+	for index := range configs {
+		configs[index].Behavior = simulator.Behavior{Username: "root", Password: "hunter2"}
+		configs[index].Main.BitrateMbps, configs[index].Sub.BitrateMbps = 0.3, 0.1
+	}
+	device, err := simulator.Start(simulator.Options{ONVIFAddress: "127.0.0.1:0", Cameras: configs})
+	require.NoError(t, err)
+	t.Cleanup(device.Close)
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	address, withPassword := device.GetONVIFAddress(), admin.WithInput("hunter2\n")
+
+	add := []string{"camera", "add", "first", "--onvif", address, "--username", "root", "--password-stdin", "--detector", "none"}
+	require.Contains(t, withPassword.RunFailing(append(add, "--sensor", "4")...), "use 1 to 3")
+	_, notes, err := withPassword.Try(add...)
+	require.NoError(t, err, notes)
+	require.Contains(t, notes, "first of the device's 3 sensors")
+	admin.Run("camera", "set", "first", "--sensor", "2")
+	require.Equal(t, device.ListCameras()[1].SubURL, clitest.RunJSON[api.Camera](admin, "camera", "show", "first").SubURL)
+
+	require.Contains(t, withPassword.RunFailing("camera", "discover", "--username", "root", "--password-stdin"), "name the targets")
+	list := withPassword.Run("camera", "discover", address, "--username", "root", "--password-stdin", "--site", "Central")
+	require.Equal(t, 3, strings.Count(list, "\n"), list)
+	admin.WriteFile("list.csv", list)
+	require.Contains(t, admin.WithInput("mistyped\n").RunFailing("camera", "import", "list.csv", "--password-stdin"), "refuses the login")
+	require.EqualValues(t, 1, device.GetStatus().AuthenticationFailures)
+	require.Contains(t, withPassword.Run("camera", "import", "list.csv", "--password-stdin"), "2 created")
+
+	var cameras []api.Camera
+	clitest.WaitUntil(t, "every camera is recorded", func() bool {
+		cameras = clitest.RunJSON[[]api.Camera](admin, "camera", "list")
+		return !slices.ContainsFunc(cameras, func(camera api.Camera) bool { return camera.State != "recording" })
+	})
+	require.Equal(t, []string{device.ListCameras()[2].MainURL, "none"}, []string{cameras[1].MainURL, cameras[1].Detector})
+
+	device.Close()
+	admin.Run("camera", "export", "exported.csv")
+	for _, file := range []string{"list.csv", "exported.csv"} {
+		require.Contains(t, admin.Run("camera", "import", file), "0 created, 0 updated")
+	}
+}
