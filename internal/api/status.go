@@ -92,6 +92,7 @@ type Node struct {
 	Version       string        `json:"version,omitempty" doc:"Absent for a node that has not reported, or that runs the first release."`
 	FormatVersion int           `json:"format_version" doc:"The highest cluster version that the node supports."`
 	EventMember   bool          `json:"event_member,omitempty" doc:"The record node is in the group that stores all events. A new member is marked once the group has copied them."`
+	Witness       bool          `json:"witness,omitempty" doc:"The record node stores events and no video."`
 	Capture       *CaptureNode  `json:"capture,omitempty"`
 	Record        *RecordNode   `json:"record,omitempty"`
 	Detect        *DetectNode   `json:"detect,omitempty"`

@@ -212,7 +212,8 @@ func describeTransition(node api.Node, status api.Status) string {
 func countOtherRecordMachines(status api.Status, machine string) int {
 	machines := map[string]bool{}
 	for _, node := range status.Nodes {
-		if node.Role == string(cluster.RoleRecord) && node.State == nodeActive && node.Alive && node.Machine != machine {
+		if node.Role == string(cluster.RoleRecord) && !node.Witness && node.State == nodeActive && node.Alive &&
+			node.Machine != machine {
 			machines[node.Machine] = true
 		}
 	}

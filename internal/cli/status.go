@@ -143,6 +143,8 @@ func (c *StatusCommand) printNodes(status api.Status) error {
 
 func describeLoad(node api.Node) string {
 	switch {
+	case node.Witness:
+		return "witness"
 	case node.Capture != nil:
 		return fmt.Sprintf("%d cameras, %.0f Mbit/s, %s spooled", node.CameraCount, node.Capture.IngestMbps,
 			formatBytes(node.Capture.SpoolBytes))

@@ -102,6 +102,8 @@ type Capacity struct {
 	IsFull bool `cbor:"IsFull,omitempty"`
 	// HasFailedDisk is true while DiskBytes leaves out a failed or missing disk.
 	HasFailedDisk bool `cbor:"HasFailedDisk,omitempty"`
+	// IsWitness is true for a record node that stores events and control snapshots, and no video. It needs FormatVersion3.
+	IsWitness bool `cbor:"IsWitness,omitempty"`
 	// HasModel is true for a detect node with a model of its own. CoresPerSubstream is what a capture node has measured
 	// for the guaranteed samples of its mean camera, or zero. Both need FormatVersion3.
 	HasModel          bool    `cbor:"HasModel,omitempty"`

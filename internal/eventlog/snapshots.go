@@ -23,7 +23,8 @@ func (c *Client) chooseSnapshotNodes(failures map[string]error) (names []string)
 	nodes, usedMachines, usedDomains := c.membership.ListSubset(cluster.RoleRecord), map[string]bool{}, map[string]bool{}
 	for _, mayShareDomain := range []bool{false, true} {
 		for _, index := range rand.Perm(len(nodes)) {
-			if node := nodes[index]; node.IsAvailable() && len(names) < snapshotCopyCount && !usedMachines[node.Machine] &&
+			if node := nodes[index]; node.IsAvailable() && !node.Capacity.IsWitness &&
+				len(names) < snapshotCopyCount && !usedMachines[node.Machine] &&
 				failures[node.Name] == nil && (mayShareDomain || !usedDomains[node.GetFailureDomain()]) {
 				names, usedMachines[node.Machine], usedDomains[node.GetFailureDomain()] = append(names, node.Name), true, true
 			}

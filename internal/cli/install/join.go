@@ -20,6 +20,7 @@ type JoinCommand struct {
 	Roles          []cluster.Role `required:"" enum:"control,capture,record,detect,gateway" help:"Roles of this machine, from ${enum}."`
 	Server         []string       `placeholder:"HOST:PORT" help:"Join address of a control node. Default: the one in the token."`
 	Replace        bool           `help:"Take over the node names of a failed machine that had this name and another address, and revoke its certificates for them."`
+	Witness        bool           `help:"Make this machine the third vote of a cluster in two rooms. It needs --roles control,record and a --failure-domain of its own, and stores events and no video."`
 	MachineOptions `embed:""`
 	JSON           bool `help:"Print the result as JSON."`
 }
@@ -35,8 +36,16 @@ func (c *JoinCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		servers = c.Server
 	}
 	c.findsAddress = c.Replace
+	if c.Witness {
+		c.Set = append(c.Set, "record.witness=true")
+	}
 	if err := c.prepare(c.Roles, servers[0], parsed.Model); err != nil {
 		return err
+	}
+	if c.Witness && (c.FailureDomain == "" || !slices.Contains(c.roles, cluster.RoleControl) ||
+		!slices.Contains(c.roles, cluster.RoleRecord)) {
+		return fmt.Errorf("--witness has --roles %v and --failure-domain %q: give --roles control,record and a third failure domain",
+			c.roles, c.FailureDomain)
 	}
 	machine := c.describeMachine()
 	machine.Replace = c.Replace

@@ -131,7 +131,8 @@ func (c *Cluster) buildCommand(node *Node) []string {
 	command := []string{c.options.Executable, "node"}
 	addFlag := func(name string, value any) { command = append(command, fmt.Sprintf("--%s=%v", name, value)) }
 	divideQuota := func(share float64) int64 {
-		return int64(float64(c.options.DiskQuota)*share) / int64(len(c.ListNodes(node.Role)))
+		sharing := slices.DeleteFunc(c.ListNodes(node.Role), func(other *Node) bool { return other.Name == WitnessName })
+		return int64(float64(c.options.DiskQuota)*share) / int64(len(sharing))
 	}
 	addFlag("role", node.Role)
 	addFlag("name", node.Name)

@@ -60,7 +60,11 @@ type NodeCounts struct {
 	Machines          MachineCount `placeholder:"N" help:"Run N converged machines, each with a capture, a record and a detect node, instead of a machine for each of those nodes."`
 	SeparateProcesses bool         `help:"Give each node of a converged machine its own process, so that they stop and fail separately. That costs more CPU."`
 	Racks             int          `help:"Spread each role's nodes over this many failure domains, named rack-0, rack-1 and so on."`
+	Witness           bool         `help:"With --racks 2, put the last control node and a record node without video on a machine in a third failure domain."`
 }
+
+// WitnessName names the machine, the failure domain and the record node of NodeCounts.Witness.
+const WitnessName = "witness"
 
 // MachineCount is the value of --machines.
 type MachineCount int
@@ -105,6 +109,10 @@ func (c NodeCounts) Validate() error {
 	if c.Racks < 0 || c.Racks > MaxNodesPerRole {
 		return fmt.Errorf("--racks is %d: use 0 to %d", c.Racks, MaxNodesPerRole)
 	}
+	if c.Witness && (c.Racks != 2 || c.Control < 3 || c.Control%2 == 0) {
+		return fmt.Errorf("--witness has --racks %d and --control %d: use --racks 2 and an odd --control of at least 3", c.Racks,
+			c.Control)
+	}
 	if c.Machines != 0 && (c.Machines < 2 || c.Machines > MaxNodesPerRole) {
 		return fmt.Errorf("--machines is %d: use 2 to %d, since every segment is stored on two machines", c.Machines,
 			MaxNodesPerRole)
@@ -129,8 +137,16 @@ func (c NodeCounts) BuildSpecs() []NodeSpec {
 			if c.Racks > 0 {
 				spec.FailureDomain = fmt.Sprint("rack-", index%c.Racks)
 			}
+			if c.Witness && entry.role == cluster.RoleControl && index == entry.count-1 {
+				spec.Machine, spec.FailureDomain = WitnessName, WitnessName
+			}
 			specs = append(specs, spec)
 		}
+	}
+	if c.Witness {
+		specs = append(specs, NodeSpec{
+			Name: WitnessName, Role: cluster.RoleRecord, Machine: WitnessName, FailureDomain: WitnessName, Args: []string{"--witness"},
+		})
 	}
 	if !c.SeparateProcesses {
 		ShareProcesses(specs)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
@@ -126,7 +125,7 @@ func (a *accessCopier) trimDeletedAccessCopies() {
 }
 
 func (a *accessCopier) countAccessCopies(revision int64) (counts controlclient.AccessCopyCounts) {
-	for _, node := range a.store.getLayout().ListNodes(cluster.RoleRecord) {
+	for _, node := range a.store.getLayout().ListSnapshotHolders() {
 		if node.IsLeaving() {
 			continue
 		}

@@ -64,7 +64,7 @@ func (e *spaceEstimator) computeBudgetExpiry() (expiryTime clock.Time) {
 func computeDomainLimits(nodes map[string]cluster.Node) map[string]float64 {
 	domains := map[string]map[string]cluster.Node{}
 	for name, node := range nodes {
-		if domain := node.GetFailureDomain(); node.Role == cluster.RoleRecord {
+		if domain := node.GetFailureDomain(); node.Role == cluster.RoleRecord && !node.Capacity.IsWitness {
 			if domains[domain] == nil {
 				domains[domain] = map[string]cluster.Node{}
 			}

@@ -36,7 +36,12 @@ func (r *statusReporter) addDomainWarnings(status *statusBuilder) {
 		if role == cluster.RoleControl {
 			minCount = len(nodes)/2 + 1
 		}
-		if domain, found := placement.FindCriticalDomain(nodes, minCount); found {
+		domain, found := placement.FindCriticalDomain(nodes, minCount)
+		if found && role == cluster.RoleControl {
+			status.addWarning("failure_domain_critical", "",
+				"the control role would stop if failure domain %s failed, so that its cameras get no new owner and the others may "+
+					"only spool: keep most control machines outside each domain, such as with --witness in a third one", domain)
+		} else if found {
 			status.addWarning("failure_domain_critical", "",
 				"the %s role would stop if failure domain %s failed, because fewer than its minimum machine count of %d "+
 					"would remain: add or move %s machines to another domain", role, domain, minCount, role)

@@ -54,6 +54,9 @@ func (m *monitor) admitHeartbeat(heartbeat *controlclient.Heartbeat, stored clus
 	if m.isNameReserved(heartbeat, stored) {
 		return controlclient.HeartbeatReply{Err: controlclient.ErrUnavailable}
 	}
+	if err := m.checkWitness(heartbeat, stored); err != nil {
+		return controlclient.HeartbeatReply{Err: err}
+	}
 	return m.recordHeartbeat(heartbeat)
 }
 

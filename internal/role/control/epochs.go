@@ -87,7 +87,8 @@ func (e *epochService) commitSeal(request *controlclient.SealRequest) *controlcl
 }
 
 func (e *epochService) extendNodeset(request *controlclient.NodesetRequest) *controlclient.Error {
-	if node := e.store.nodes[request.Member]; node.Role != cluster.RoleRecord || !node.IsAvailable() {
+	if node := e.store.nodes[request.Member]; node.Role != cluster.RoleRecord || !node.IsAvailable() ||
+		node.Capacity.IsWitness {
 		return controlclient.ErrConflict.WithMessage("member %q is not an available record node", request.Member)
 	}
 	return e.replaceNodeset(request, func(epoch *cluster.Epoch) []string {

@@ -105,7 +105,8 @@ func (e *eventGroupService) addEventGroupStatus(status *statusBuilder) {
 	for _, domain := range slices.Sorted(maps.Keys(domains)) {
 		if count := domains[domain]; hasNamedDomain && len(group.Current.Members)-count < group.Current.WriteCount {
 			status.addWarning("event_group_in_one_domain", "", "failure domain %q has %d of the event group's %d members, so "+
-				"events are not stored while it is down: put record machines in three domains", domain, count,
+				"while it is down no event is stored and no alert can be acknowledged: put record machines in three domains, "+
+				"or join a machine with --witness in a third one", domain, count,
 				len(group.Current.Members))
 		}
 	}

@@ -120,7 +120,7 @@ func (g *recoveryGuard) finishRecovery() {
 
 // listAwaitedRecordNodes returns the names of the record nodes that have not merged, and may know a lost epoch.
 func (g *recoveryGuard) listAwaitedRecordNodes() (mergedCount int, awaited []string) {
-	for _, node := range g.store.getLayout().ListNodes(cluster.RoleRecord) {
+	for _, node := range g.store.getLayout().ListSnapshotHolders() {
 		health := g.monitor.getHealth(node.Name)
 		// A new node stores the leader's snapshot without a merge.
 		hasNothingToMerge := health.registration != nil && (health.report.Record == nil || g.hasCurrentSnapshot(node.Name))

@@ -246,7 +246,7 @@ func findAgreement(offsets []time.Duration) (agreed time.Duration, found bool) {
 func (m *monitor) setStoredNodes(nodes map[string]cluster.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.timekeeping.storedRecordNodes = placement.NewTopology(nodes).ListNodes(cluster.RoleRecord)
+	m.timekeeping.storedRecordNodes = placement.NewTopology(nodes).ListSnapshotHolders()
 	m.timekeeping.isStateLoading = false
 }
 

@@ -21,7 +21,7 @@ const (
 
 // measureBandwidth returns the disk bandwidth that the node offers at its start.
 func (r *role) measureBandwidth(ctx context.Context) float64 {
-	if r.config.DiskBandwidth > 0 {
+	if r.config.DiskBandwidth > 0 || r.config.Witness {
 		return float64(r.config.DiskBandwidth)
 	}
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)

@@ -26,6 +26,7 @@ type Config struct {
 	ScrubPeriod time.Duration `default:"336h" help:"Time in which every stored byte is read and verified. 0 disables scrubbing."`
 	RepairDelay time.Duration `default:"15s" help:"Time for which a record node must be down before its copies are replaced. A drained node gets at least 4h."`
 	RepairRate  node.ByteSize `placeholder:"SIZE" help:"Video per second that this node sends, and receives, to restore second copies. Default: 12% of --network-mbps."`
+	Witness     bool          `help:"Store events and no video, as the third vote of a cluster in two rooms."`
 }
 
 func (c Config) getDirectories(dataDirectory string) []string {

@@ -98,6 +98,7 @@ func (r *role) followRetention(ctx context.Context, control *controlclient.Clien
 func (r *role) getCapacity(wasFull bool) cluster.Capacity {
 	capacity := r.env.GetBaseCapacity()
 	capacity.DiskBytesPerSecond, capacity.UnprovenDevice = r.bytesPerSecond, r.unprovenDevice
+	capacity.IsWitness = r.config.Witness
 	var availableBytes int64
 	for _, disk := range r.store.GetStatus() {
 		if disk.Failure != nil || disk.IsOutOfSpace {

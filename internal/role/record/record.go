@@ -120,7 +120,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	tasks.Go(func() { repairer.Run(ctx) })
 	tasks.Go(func() { r.followRetention(ctx, control) })
 	bandwidths := make(chan float64)
-	if r.config.DiskBandwidth == 0 {
+	if r.config.DiskBandwidth == 0 && !r.config.Witness {
 		tasks.Go(func() { r.serveMeasurementRequests(ctx, control, bandwidths) })
 	}
 	r.followControl(ctx, control, replica.Ready(), bandwidths)

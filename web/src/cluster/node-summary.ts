@@ -42,7 +42,7 @@ export function sortNodes(nodes: ClusterNode[]): ClusterNode[] {
 }
 
 export function describeLoad(
-  { name, role, alive, capture, record, detect, decommission }: ClusterNode,
+  { name, role, alive, witness, capture, record, detect, decommission }: ClusterNode,
   controlLeader: string,
 ): string {
   if (decommission && !alive && !decommission.declared_dead)
@@ -53,6 +53,7 @@ export function describeLoad(
   }
   if (!alive || !controlLeader) return '';
   if (role === 'control') return name === controlLeader ? 'Leader' : 'Follower';
+  if (witness) return 'Witness';
   const parts: string[] = [];
   if (capture) {
     parts.push(

@@ -18,11 +18,12 @@ const maxVacantShare = 1.0 / 32
 // Topology is an immutable index of the cluster's nodes.
 type Topology struct {
 	nodes map[string]cluster.Node
-	// nodesByName and leavingNodes point into byRole, unless a node is removed.
+	// nodesByName and leavingNodes point into byRole, unless a node is removed or a witness.
 	nodesByName   map[string]*cluster.Node
 	leavingNodes  []*cluster.Node
-	byRole        map[cluster.Role][]cluster.Node // in ring order, without removed nodes
-	rings         map[cluster.Role][]arc          // only nodes that can take work
+	byRole        map[cluster.Role][]cluster.Node // in ring order, without removed nodes and witnesses
+	witnesses     []cluster.Node
+	rings         map[cluster.Role][]arc // only nodes that can take work
 	arcsByMachine map[string][]*arc
 	// arcCounts includes the vacant arcs, which rings omits.
 	arcCounts     map[cluster.Role]int
@@ -45,12 +46,17 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 	}
 	keys := map[cluster.Role][]ringKey{}
 	for name, node := range nodes {
-		if node.State != cluster.NodeRemoved {
-			keys[node.Role] = append(keys[node.Role], ringKey{hashNames(node.Name), name})
-		} else {
+		switch {
+		case node.State == cluster.NodeRemoved:
 			t.addNode(name, new(node))
+		case node.Capacity.IsWitness:
+			t.addNode(name, new(node))
+			t.witnesses = append(t.witnesses, node)
+		default:
+			keys[node.Role] = append(keys[node.Role], ringKey{hashNames(node.Name), name})
 		}
 	}
+	slices.SortFunc(t.witnesses, func(a, b cluster.Node) int { return cmp.Compare(a.Name, b.Name) })
 	for role, roleKeys := range keys {
 		slices.SortFunc(roleKeys, func(a, b ringKey) int {
 			if a.hash != b.hash {
@@ -93,8 +99,14 @@ func (t *Topology) GetNodes() map[string]*cluster.Node { return t.nodesByName }
 // ListLeavingNodes returns the nodes that are decommissioning or removed. The slice is read-only.
 func (t *Topology) ListLeavingNodes() []*cluster.Node { return t.leavingNodes }
 
-// ListNodes returns the nodes of a role that are not removed. The slice is read-only.
+// ListNodes returns the nodes of a role that are neither removed nor witnesses. The slice is read-only.
 func (t *Topology) ListNodes(role cluster.Role) []cluster.Node { return t.byRole[role] }
+
+// ListSnapshotHolders returns the record nodes that are not removed, including witnesses. Each stores a control snapshot.
+// The slice is read-only.
+func (t *Topology) ListSnapshotHolders() []cluster.Node {
+	return append(slices.Clip(t.byRole[cluster.RoleRecord]), t.witnesses...)
+}
 
 // ListWritableNodes returns the record nodes that new nodesets may prefer. The slice is read-only.
 func (t *Topology) ListWritableNodes() []cluster.Node { return t.writableNodes }

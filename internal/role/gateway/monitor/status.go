@@ -32,6 +32,7 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 			FailureDomain: reported.Node.Domain, Address: reported.Node.Address, EventMember: reported.IsEventMember,
 			State: string(reported.Node.State), Alive: reported.Alive, Version: reported.Report.Version,
 			CameraCount: reported.CameraCount, FormatVersion: reported.Node.FormatVersion,
+			Witness: reported.Node.Capacity.IsWitness,
 		}
 		if progress := reported.Decommission; progress != nil {
 			node.Decommission = &api.Decommission{
@@ -39,7 +40,7 @@ func convertStatus(report controlclient.Status, now clock.Time) api.Status {
 				DeclaredDead: reported.Node.IsDeclaredDead(),
 			}
 		}
-		if reported.Alive && reported.Node.State != cluster.NodeRemoved {
+		if reported.Alive && reported.Node.State != cluster.NodeRemoved && !node.Witness {
 			node.Capture = addCaptureReport(&status, reported.Report)
 			node.Record = addRecordReport(&status.Storage, reported.Report.Record, slowNodes[node.Name])
 			node.Detect = addDetectReport(&status, reported.Report.Detect, slowNodes[node.Name])
