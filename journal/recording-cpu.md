@@ -176,3 +176,71 @@ links were not measured with it.
 
 Untried: a `GOMAXPROCS` that follows the load (at most the 10% above, and presumably nothing on a full node), a codec without
 reflection (CBOR is 2.6%), and one CRC32C of the ciphertext by the writer instead of one by each record node (1%).
+
+## The converged machine
+
+**Problem.** At `bb87e2b`, a machine with capture, record and detect nodes and 40 cameras took 12 times the 0.6 ms of CPU that a camera-second needs. That limit is the sum
+of microbenchmarks: ten socket reads, one copy, one encryption, the hashes, one remote copy, 1 MB of direct I/O, 20 commits and 41 wakeups a second. The target is 0.3 times `bb87e2b`.
+
+**Method.** `faircam compare --recorders faircam --machines N --cameras 40N --writes frame --warm-up 4s --duration 5s`, on a disk, with every frame and intrusion verified. The host was
+busy, and alternating runs of one build differed by 15%. So each change ran *at the same time* as its parent, on the same six CPUs, with three or four machines each. Two
+builds then agree within about 3%. Figures of different rows are not comparable.
+
+| change | parent / with it, µs per camera-second | gain | context switches |
+| --- | --- | --- | --- |
+| `findSEIEnd` counts instead of looping over bytes | 8,040 / 7,271; 7,570 / 6,945 | 9% | 113 to 111 |
+| [One tick](shared-tick.md) for reads and timers | 7,271 / 6,311; 6,945 / 5,849 | 14% | 76 |
+| [One thread](single-thread.md) under light load | 6,311 / 5,848; 5,849 / 5,379 | 8% | 59 |
+| [One process](shared-process.md) | 4,872 / 4,188; 5,571 / 4,853 | 13% | 33 |
+| The local first copy and local detection | 4,188 / 3,680; 4,853 / 4,547 | 9% | 30 |
+| The write lane is read at ticks | 3,974 / 3,791; 3,997 / 3,787; 3,912 / 3,658 | 5% | 23 |
+| Commits and dispatch within ticks | 3,791 / 3,625; 3,787 / 3,762; 3,658 / 3,547 | 3% | 21 |
+| A timer slack of 2 ms | 3,094 / 2,973; 3,085 / 2,824 | 6% | 13 |
+| One pass over each received copy | PROOF | | |
+
+A third round of the first three rows saturated the shared disk and failed verification in every build. It had the same order: 7,202, 6,816, 5,573 and 5,066.
+
+**One pass.** A record node hashed a body and then computed the CRC32C that its volume stores. The writer now sends that CRC32C. A remote node checks the keyed hash, and
+a node in the writer's process the CRC32C. Checking nothing there would save another 1%, but a body that was damaged while it waited in the writer's window would be acknowledged
+with one good copy.
+
+### Tried and not kept
+
+| change | result |
+| --- | --- |
+| Huge pages for the buffer pool | 3,625 / 3,543; 3,762 / 3,640; 3,547 / 3,318, or 4%. A page fault can then compact memory during a storm, and the code depends on the allocator's arenas. |
+| Four stream workers in gRPC, against stack growth | 3,573 / 3,497; 3,175 / 3,307: unresolved |
+| No copies of the alerts' positions to the event group | 3,573 / 3,307; 3,175 / 3,114. It only bounds the gain of a cheaper transport for them. Fewer copies would repeat alerts after a crash. |
+| A start code scan over 16-bit lanes of 64-bit words | 13.1 GB/s against 11.1 for `bytes.Index` on 16 MB, or 0.4% of the total |
+| In a standalone probe: `io_uring`; `MSG_ZEROCOPY`; reading into the segment and encrypting in place | 4% better and 8% worse in two layouts; 44% slower on loopback; no gain and 200 MB more RSS |
+
+**Wrong guesses.** CBOR and gRPC were expected to lead, and were 6%: a message's wakeup costs more than its encoding. Batching messages was expected to matter, but
+only their wakeups did.
+
+### What is left
+
+One profile of three machines at `a064680`, in µs per camera-second. The process clocks showed 2,541; the difference is time in context switches that the sampler misses.
+
+| part | µs | limit |
+| --- | --- | --- |
+| Reading camera sockets, with the acknowledgements that it triggers | 145 | 81 |
+| Depacketizing, the start code scan, two copies into the segment, its CRC32C, timing and live view | 555 | 21 |
+| Encryption; the writer's hash and two CRC32C | 124; 97 | 127; 38 |
+| The replicas' hash or CRC32C | 93 | 39 |
+| Sending and receiving the remote copy | 207 | 120 |
+| Replication messages and their handling, eight a segment | 290 | 9 |
+| Disk: pinning pages, submitting, syncing, indexing | 198 | 138 |
+| Detection requests, results and tracking | 131 | |
+| Events, positions of alerts, heartbeats | 200 | |
+| Supervision | 105 | |
+| Scheduler, monitor thread, stack growth, garbage collection | 125 | 38 |
+| **Sum** | **2,300** | **611** |
+
+No item that can go is above 5%. The limit's microbenchmarks have warm caches, whereas each of these steps runs a few times a tick, after an idle period. The next steps would be
+a codec without reflection (about 5%), a framed protocol for the positions of alerts (up to 5%), huge pages (4%) and commits at every fourth tick (3% by the profile).
+
+**Not measured:** the kernel's receive work for camera packets, which loopback charges to the sender. In the simulator's profile it was 280 µs with a write for each frame and
+2,120 µs with one for each packet, so without receive offload it could equal everything above.
+
+**Playback** through a gateway is unchanged within the noise: 1.9 to 2.3 GB/s against 1.7 to 2.7 for 32 clients, and 63 ms for one client's 30 s. Gateways take 1.1 to 1.3 CPU seconds
+for each GB in both builds, and record nodes 0.6 to 0.8 instead of 0.8 to 1.0.
