@@ -175,7 +175,8 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	case placement.IsEndProved || placement.From >= run.Limit:
 	case truncatedAt == a.listing.AcknowledgedUntil && !a.listing.IsFinal:
 		return nil, errProofPending
-	case run.isGrowing && placement.To == run.Limit:
+	case run.isGrowing && (placement.To == run.Limit || run.Frames[len(run.Frames)-1].Earliest < gap.End):
+		// The run's times are upper bounds, so the keyframe at the gap's end may still be in the open segment.
 		return nil, errProofPending
 	case placement.IsEmpty() && truncatedAt != 0 && a.env.Clock.Now().Sub(truncatedAt) < maxImportRetryDelay:
 		return nil, errNextGapPending
