@@ -196,9 +196,13 @@ builds then agree within about 3%. Figures of different rows are not comparable.
 | The write lane is read at ticks | 3,974 / 3,791; 3,997 / 3,787; 3,912 / 3,658 | 5% | 23 |
 | Commits and dispatch within ticks | 3,791 / 3,625; 3,787 / 3,762; 3,658 / 3,547 | 3% | 21 |
 | A timer slack of 2 ms | 3,094 / 2,973; 3,085 / 2,824 | 6% | 13 |
-| One pass over each received copy | PROOF | | |
+| One pass over each received copy | By the profiles only: hashes and CRC32C took 330 before and 230 after | 3% | |
 
 A third round of the first three rows saturated the shared disk and failed verification in every build. It had the same order: 7,202, 6,816, 5,573 and 5,066.
+
+Together, alternating with `bb87e2b` on an idle host with eight machines on 16 CPUs: 8,100 / 3,465; 7,805 / 3,115; 7,889 / 3,377. That is 0.43 times, and misses the target.
+The rows multiply to 0.48. With main streams alone, on two capture and four record nodes, cameras per core rose from 310 to 440. Bytes dominate there, and 3.5 times MediaMTX would need 1.3 ms
+for a camera-second, of which hashes, checksums, encryption and the copies in user space and the kernel already take 0.9.
 
 **One pass.** A record node hashed a body and then computed the CRC32C that its volume stores. The writer now sends that CRC32C. A remote node checks the keyed hash, and
 a node in the writer's process the CRC32C. Checking nothing there would save another 1%, but a body that was damaged while it waited in the writer's window would be acknowledged
