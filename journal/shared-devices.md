@@ -51,6 +51,9 @@ Further sockets cover a handshake that never ends, and are budgeted for the devi
 Two wrong guesses showed in the last row. A timeout of 60 s for the whole handshake aborted those that were progressing (101, 119 and over 192 s); it now applies to each response (78, 87 and 160 s).
 Multiplying each node's interval by the node count left them doubling in lockstep; now all advance one schedule.
 
+"Answered once" was not enough evidence in either direction. A device that queues OPTIONS too answers nothing at first, so a late response to any of its streams also counts (13.3 to 16.6 s, with a minimum of 12.8).
+And a camera that lost power after its first answer would have been found up to 8 s late, so attempts are free again while it accepts no connection.
+
 ## Names and tracks
 
 Go's dialer tries the addresses of one family in turn, so a dead first one took half of the 60 s. They now start 150 ms apart. The last answer is also tried when DNS fails or is silent for 250 ms, but not after

@@ -90,17 +90,37 @@ func TestChannelThatRejectsWorkingCredentialsDelaysOthersOnce(t *testing.T) {
 
 func TestDeviceThatServesRequestsInTurnConnectsNearItsMinimumTime(t *testing.T) {
 	runWithNodeCounts(t, func(t *testing.T, nodeCount int) {
-		for _, describeDuration := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, time.Second} {
-			device, start := &recorder{describeDuration: describeDuration}, time.Now()
+		for _, device := range []*recorder{
+			{describeDuration: 50 * time.Millisecond}, {describeDuration: 200 * time.Millisecond}, {describeDuration: time.Second},
+			{describeDuration: 100 * time.Millisecond, queuesEveryRequest: true},
+		} {
+			start, minimum := time.Now(), 64*device.describeDuration
+			if device.queuesEveryRequest {
+				minimum *= 2
+			}
 			device.start(t, nodeCount)
 			device.addChannels(16, 0, "main", RankRecording, testPassword)
 			device.addChannels(16, 0, "sub", RankAnalysis, testPassword)
-			minimum := 64 * describeDuration
-			for device.countReceiving("main")+device.countReceiving("sub") < 32 && time.Since(start) < 3*minimum {
+			for device.countReceiving("main")+device.countReceiving("sub") < 32 && time.Since(start) < 30*minimum {
 				time.Sleep(100 * time.Millisecond)
 			}
-			t.Log(describeDuration, time.Since(start), minimum)
-			assert.Less(t, time.Since(start), 2*minimum, describeDuration)
+			t.Log(device.describeDuration, time.Since(start), minimum)
+			assert.Less(t, time.Since(start), 2*minimum, device.describeDuration)
 		}
+	})
+}
+
+func TestDeviceThatRestartsDuringAHandshakeIsFoundAtOnce(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		device := &recorder{describeDuration: time.Hour}
+		device.start(t, 1)
+		device.addStream(0, "camera", "main", RankRecording, testPassword)
+		time.Sleep(100 * time.Millisecond)
+		device.isOffline.Store(true)
+		time.Sleep(20 * time.Second)
+		device.runLocked(func() { device.describeDuration, device.queueEnd = 0, time.Time{} })
+		device.isOffline.Store(false)
+		time.Sleep(time.Second)
+		assert.Equal(t, 1, device.countReceiving("main"))
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"net/textproto"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,14 +32,17 @@ type recorder struct {
 	sessionLimit int
 	// describeDuration is the time for each DESCRIBE, which are served in turn even if their client has left.
 	describeDuration time.Duration
+	// queuesEveryRequest does the same with OPTIONS and SETUP.
+	queuesEveryRequest bool
 	// statuses has the answer to DESCRIBE for some paths.
-	statuses map[string]int
+	statuses  map[string]int
+	isOffline atomic.Bool
 
-	mutex                                         sync.Mutex
-	queueEnd                                      time.Time
-	sessionCount, failedLoginCount, describeCount int
-	receiving                                     map[string]bool
-	yieldCount                                    int
+	mutex                          sync.Mutex
+	queueEnd                       time.Time
+	sessionCount, failedLoginCount int
+	receiving                      map[string]bool
+	yieldCount                     int
 }
 
 func (r *recorder) start(t *testing.T, nodeCount int) {
@@ -89,6 +94,9 @@ func (r *recorder) serveConnection(conn net.Conn) {
 			return
 		}
 		status, body := 200, ""
+		if fields[0] == "DESCRIBE" || r.queuesEveryRequest {
+			r.waitInQueue()
+		}
 		switch fields[0] {
 		case "DESCRIBE":
 			status, body = r.describeStream(strings.SplitN(fields[1], "/", 4)[3], header.Get("Authorization"))
@@ -107,17 +115,19 @@ func (r *recorder) serveConnection(conn net.Conn) {
 	}
 }
 
-func (r *recorder) describeStream(path, authorization string) (status int, body string) {
+func (r *recorder) waitInQueue() {
 	r.mutex.Lock()
-	r.describeCount++
 	delay := max(time.Until(r.queueEnd), 0) + r.describeDuration
 	r.queueEnd = time.Now().Add(delay)
+	r.mutex.Unlock()
+	concurrency.Sleep(r.t.Context(), delay+time.Millisecond)
+}
+
+func (r *recorder) describeStream(path, authorization string) (status int, body string) {
 	isAccepted := authorization == "Basic "+base64.StdEncoding.EncodeToString([]byte("user:"+testPassword))
 	if authorization != "" && !isAccepted {
-		r.failedLoginCount++
+		r.runLocked(func() { r.failedLoginCount++ })
 	}
-	r.mutex.Unlock()
-	time.Sleep(delay + time.Millisecond)
 	switch {
 	case !isAccepted:
 		return 401, ""
@@ -133,6 +143,9 @@ func (r *recorder) addStream(nodeIndex int, camera, name string, rank Rank, pass
 	options := rtsp.Options{
 		URL: fmt.Sprintf("rtsp://%s/%s", r.listener.Addr(), path), Username: "user", Password: password,
 		DialSocket: func(ctx context.Context, address string) (rtsp.Socket, error) {
+			if r.isOffline.Load() {
+				return nil, syscall.ECONNREFUSED
+			}
 			return memorynet.DialSocket(ctx, address)
 		},
 	}

@@ -9,8 +9,11 @@ import (
 
 // Budget limits what the clients of one device do together. Its methods are called concurrently.
 type Budget interface {
-	// AllowExtraHandshake reports whether a client may start another handshake while the device works on its first.
-	AllowExtraHandshake() bool
+	// AllowExtraHandshake reports whether a client may start another handshake beside its first, in which the device
+	// has answered or not.
+	AllowExtraHandshake(isAnswered bool) bool
+	// ObserveLateResponse notes a response in a handshake that is older than DialTimeout.
+	ObserveLateResponse()
 	// ObserveTimelyHandshake notes that the device completed a handshake within DialTimeout.
 	ObserveTimelyHandshake()
 	// CheckLogin returns the latest rejection of the credentials while they must not be sent again.
@@ -46,8 +49,8 @@ type handshake struct {
 	hosts           *hostDialer
 	setsUpAllTracks bool
 	start           time.Time
-	// isResolving is true during the DNS lookup, and isAnswered from the camera's first response.
-	isResolving, isAnswered atomic.Bool
+	// isResolving is true during the DNS lookup, isConnected after the TCP handshake, and isAnswered from the first response.
+	isResolving, isConnected, isAnswered atomic.Bool
 	// responseTimer, unless nil, cancels the handshake after slowHandshakeTimeout without a response.
 	responseTimer *time.Timer
 }
@@ -59,6 +62,9 @@ func newHandshake(options Options, hosts *hostDialer) *handshake {
 func (h *handshake) observeResponse() {
 	if h.isAnswered.Store(true); h.responseTimer != nil {
 		h.responseTimer.Reset(slowHandshakeTimeout)
+	}
+	if h.Budget != nil && time.Since(h.start) > DialTimeout {
+		h.Budget.ObserveLateResponse()
 	}
 }
 

@@ -34,7 +34,7 @@ type dialAttempt struct {
 
 func (d *dialer) startAttempt(options Options) dialAttempt {
 	parameters := newHandshake(options, d.hosts)
-	parameters.setsUpAllTracks = d.setsUpAllTracks
+	parameters.setsUpAllTracks, d.latest = d.setsUpAllTracks, parameters
 	ctx, cancel := context.WithCancel(context.Background())
 	parameters.responseTimer = time.AfterFunc(slowHandshakeTimeout, cancel)
 	result := make(chan dialResult, 1)
@@ -60,10 +60,11 @@ func (a *dialAttempt) abort() {
 }
 
 // dialer gives every dial a fresh socket and a short timeout, so that a camera that returns is found at
-// once. The oldest unfinished handshake continues in the background, so that a slow camera connects too. Once the
-// camera has answered in that one, further sockets only lengthen its queue, so they need Options.Budget's consent.
+// once. The oldest unfinished handshake continues in the background, so that a slow camera connects too. Further
+// sockets only lengthen the queue of a device that works on that one, so they need Options.Budget's consent.
 type dialer struct {
-	hosts *hostDialer
+	hosts  *hostDialer
+	latest *handshake
 	// setsUpAllTracks alternates while sessions get no video packet.
 	setsUpAllTracks   bool
 	slowAttempt       dialAttempt
@@ -97,10 +98,15 @@ func (d *dialer) dial(ctx context.Context, options Options) (*negotiation, error
 	return result.negotiated, result.err
 }
 
+// mayStartAttempt needs no consent while the camera accepts no connection, since an attempt then costs it nothing.
+func (d *dialer) mayStartAttempt(budget Budget) bool {
+	return len(d.slowAttempt.result) == 0 && (d.slowAttempt.result == nil || budget == nil || !d.latest.isConnected.Load() ||
+		budget.AllowExtraHandshake(d.slowAttempt.isAnswered.Load()))
+}
+
 func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
 	var attempt dialAttempt
-	if len(d.slowAttempt.result) == 0 && (d.slowAttempt.result == nil || !d.slowAttempt.isAnswered.Load() ||
-		options.Budget == nil || options.Budget.AllowExtraHandshake()) {
+	if d.mayStartAttempt(options.Budget) {
 		attempt = d.startAttempt(options)
 	}
 	defer attempt.abort()

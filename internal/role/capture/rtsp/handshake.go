@@ -69,6 +69,7 @@ func negotiateWithHost(ctx context.Context, target *base.URL, credentials httpau
 	if err != nil {
 		return nil, "", err
 	}
+	attempt.isConnected.Store(true)
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	result := &negotiation{connection: &connection{socket: socket, conn: socket, authenticator: credentials}}
 	result.observeResponse = attempt.observeResponse
