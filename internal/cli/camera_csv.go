@@ -22,6 +22,7 @@ const maxPrintedErrors = 100
 type cameraImportCommand struct {
 	File            *os.File `arg:"" help:"CSV file with the camera's field names as columns, or - for standard input."`
 	DryRun          bool     `help:"Check every row and the cluster's capacity, and change nothing."`
+	Probe           bool     `help:"First connect to the streams of each new or changed camera. One that does not work is an error of its row."`
 	Partial         bool     `help:"Import the valid rows even if others have errors or are refused."`
 	Confirm         bool     `help:"Accept shorter retentions, which delete stored video."`
 	AllowSharedURLs bool     `name:"allow-shared-urls" help:"Accept several cameras with one stream URL."`
@@ -81,6 +82,14 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	result := &importResult{Errors: append([]*cameracsv.CellError{}, cellErrors...)}
 	if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {
 		return err
+	}
+	if c.Probe {
+		var probeErrors []*cameracsv.CellError
+		entries, probeErrors = probeEntries(ctx, s, table, entries, existing)
+		result.Errors = append(result.Errors, probeErrors...)
+		if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {
+			return err
+		}
 	}
 	result.Applied = !c.DryRun && (c.Partial || len(result.Errors) == 0)
 	if result.Applied {

@@ -55,3 +55,19 @@ func TestCamerasAreRecordedFromAnAddressAndAPassword(t *testing.T) {
 		require.Contains(t, admin.Run("camera", "import", file), "0 created, 0 updated")
 	}
 }
+
+func TestImportProbesItsRowsAndTriesAWrongPasswordOnce(t *testing.T) {
+	t.Parallel()
+	config := simulator.CameraConfig{ID: "gate", Behavior: simulator.Behavior{Username: "root", Password: "hunter2"}}
+	device, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{config}})
+	require.NoError(t, err)
+	t.Cleanup(device.Close)
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	admin.WriteFile("list.csv", strings.ReplaceAll("id,main_url,username,password\na,HOST/gate/main,root,hunter2\n"+
+		"b,HOST/wrong/main,root,hunter2\nc,HOST/gate/main?c,root,mistyped\nd,HOST/gate/main?d,root,mistyped\n", "HOST", "rtsp://"+device.GetAddress()))
+	output, notes, err := admin.Try("camera", "import", "list.csv", "--dry-run", "--probe")
+	require.Error(t, err)
+	require.Contains(t, output, "would give 1 created")
+	require.Regexp(t, `(?s)row 3, column B.*404.*row 4, column B.*401.*row 5.*login of row 4`, notes)
+	require.EqualValues(t, 1, device.GetStatus().AuthenticationFailures)
+}
