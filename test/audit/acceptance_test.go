@@ -107,7 +107,7 @@ func checkBadInput(t *testing.T, gateway client, validSpec object) {
 	urlWithPassword := strings.Replace(validSpec["main_url"].(string), "rtsp://", "ftp://user:"+cameraPassword+"@", 1)
 	for field, values := range map[string][]any{
 		"main_url": {"", nil, 7, "rtsp://", urlWithPassword, []string{urlWithPassword}}, "sub_url": {urlWithPassword},
-		"bitrate_mbps": {-1, "four", 1e30}, "priority": {"urgent"}, "detector": {"none"}, "passwort": {cameraPassword},
+		"bitrate_mbps": {-1, "four", 1e30}, "priority": {"urgent"}, "detector": {"nonexistent"}, "passwort": {cameraPassword},
 		"password": {strings.Repeat(cameraPassword, 100), []string{cameraPassword}},
 		"zones":    {[][][]int{{{0, 0}, {1, 1}}}, [][][]int{{{0, 0}, {2, 0}, {1, 1}}}, [][][]int{{{0}, {1}, {1}}}},
 	} {

@@ -136,7 +136,7 @@ test('an admin adds a camera and a user, who sees one site until deleted', async
   const admin = await signInWithRole('admin', '#/admin');
   const dialog = admin.getByRole('dialog');
   await getButton(admin, 'Add camera').click();
-  await dialog.getByLabel('ID').fill('harbor-1');
+  await dialog.getByLabel('ID', { exact: true }).fill('harbor-1');
   await dialog
     .getByLabel('Main stream URL')
     .fill((await cluster.requestJson<Camera>('GET', '/cameras/central-2')).main_url ?? '');
@@ -144,7 +144,7 @@ test('an admin adds a camera and a user, who sees one site until deleted', async
   await dialog.getByText('320×180').waitFor();
   await getButton(dialog, 'Save').click();
   await dialog.getByText('exists: choose another name').waitFor();
-  await dialog.getByLabel('ID').fill('depot-1');
+  await dialog.getByLabel('ID', { exact: true }).fill('depot-1');
   await dialog.getByLabel('Site').fill('central');
   await getButton(dialog, 'Save').click();
   await dialog.getByText('Site: "Central" is in use').waitFor();
@@ -233,7 +233,7 @@ test('a corrected URL is probed with the stored password, and a wrong URL is nev
   await getButton(dialog, 'Cancel').click();
 
   await getButton(page, 'Add camera').click();
-  await dialog.getByLabel('ID').fill('mistyped');
+  await dialog.getByLabel('ID', { exact: true }).fill('mistyped');
   await dialog.getByLabel('Main stream URL').fill(`${main_url}-wrong`);
   await submitDialog(page, 'Save');
   const label = page.getByRole('row').filter({ hasText: 'mistyped' }).locator('.status-label');
