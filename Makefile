@@ -3,7 +3,7 @@ export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 export FAIRCAM_ONNXRUNTIME_LIBRARY ?= $(TOOLS)/onnxruntime/lib/libonnxruntime.so
 
 .PHONY: benchmark-age benchmark-footage build compile-tests reference tools lint
-.PHONY: test test-audit test-packages test-scenarios test-simulation
+.PHONY: test test-audit test-packages test-scenarios test-simulation test-unsharded
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -13,12 +13,13 @@ tools:
 
 include web.mk dist.mk
 
+TEST_ENVIRONMENT := FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam
 # -parallel bounds the in-process clusters of one test binary; see journal/test-reliability.md.
-GO_TEST := FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -race -parallel 4 -timeout 60m
+GO_TEST := $(TEST_ENVIRONMENT) go test -race -parallel 4 -timeout 60m
 # These packages judge the promises' time limits on real processes, so each has CPUs of its own.
 CLUSTER_PACKAGES := ./test/cameras ./scenarios ./test/audit
-# These take longest, so they start first.
-SLOW_PACKAGES := ./internal/role/capture ./internal/role/control ./internal/role/gateway
+# Most tests of these use one CPU, and together take over 5 minutes.
+SHARDED_PACKAGES := ./internal/role/capture ./internal/role/control
 
 # Compiling fills the page cache with unwritten data, which would delay the tests' fsyncs.
 compile-tests: tools build $(WEB_MODULES)
@@ -35,7 +36,13 @@ test-audit:
 	$(GO_TEST) -p 1 ./test/audit ./test/cameras
 
 test-packages:
-	$(GO_TEST) -p 6 $(SLOW_PACKAGES) $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES) $(SLOW_PACKAGES))")
+	$(MAKE) --jobs --keep-going --output-sync test-unsharded $(SHARDED_PACKAGES:./%=test-shards/%)
+
+test-unsharded:
+	$(GO_TEST) -p 4 $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES) $(SHARDED_PACKAGES))")
+
+test-shards/%:
+	$(TEST_ENVIRONMENT) scripts/run-shards $* 3
 
 # Ages the event store, the video store and the control state to 400 days, and fails if a cost doubles after day 30.
 benchmark-age:
