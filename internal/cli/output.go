@@ -19,7 +19,7 @@ type OutputCommand struct {
 	Test     outputTestCommand     `cmd:"" help:"Send one test message."`
 	Refusals outputRefusalsCommand `cmd:"" help:"List the events that the receiver refused."`
 	Retry    outputRetryCommand    `cmd:"" help:"Send the refused events again."`
-	Dismiss  outputDismissCommand  `cmd:"" help:"Give up the refused events."`
+	Dismiss  outputDismissCommand  `cmd:"" help:"Give up the refused events, or those that are being retried."`
 	Remove   outputRemoveCommand   `cmd:"" help:"Delete an output with its undelivered events."`
 	Options  `embed:""`
 }
@@ -111,6 +111,9 @@ func (*outputListCommand) Run(ctx context.Context, s *Session) error {
 	return printList(s, outputs, "NAME URL TYPES SITES GATEWAY DELIVERED PENDING REFUSED STATE",
 		func(output api.Output) []any {
 			state := joinNonEmpty("ok", output.Protocol)
+			if output.RefusedCount > 0 {
+				state = "REFUSED events: see faircam output refusals"
+			}
 			if output.FailingSince != nil {
 				state = "FAILING since " + formatValue(output.FailingSince) + ": " + output.LastError
 			}
@@ -168,7 +171,7 @@ type outputDismissCommand struct {
 func (c *outputDismissCommand) Run(ctx context.Context, s *Session) error {
 	dismiss, message := s.DismissOutputRefusals, "Dismissed the events that %s refused."
 	if c.Retries {
-		dismiss, message = s.DismissOutputRetries, "Dismissed the events that %s has not accepted for over a minute."
+		dismiss, message = s.DismissOutputRetries, "Dismissed any events that %s has not accepted for over a minute."
 	}
 	if err := dismiss(ctx, c.Name); err != nil {
 		return err
