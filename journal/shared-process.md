@@ -46,5 +46,6 @@ process that talks to a model server. A panic in one node now costs a machine's 
 - **The old weights for the second copy.** With half of the copies fixed, 4 of 148 nodes in three racks were over 10% off. The second copy now weighs a node's total load more.
   Repairing a node there takes 10.1 hours instead of 8.3; the limit is 12.
 - **Ending the process when any node exits.** A machine whose capture and record nodes had been replaced could no longer run its detect node. A revoked node now exits alone.
+- **`with` as a key of `capture.yaml`.** A supervisor that runs `faircam node --config` for each role, as was documented, then ran the record node twice. `faircam start` now passes the flag.
 - **Stopping a local cluster with one signal for each process.** One machine's record node would stop while another's capture node still flushed. `SIGUSR1` stops only the
   capture node, and the launcher sends that first.

@@ -19,7 +19,7 @@ import (
 const configHeader = "# The keys are the flags of `faircam node`. Restart the node after a change.\n"
 
 // identityFlags must match the credentials, so --set refuses them.
-var identityFlags = []string{"role", "name", "machine", "credentials", "config", withFlag}
+var identityFlags = []string{"role", "name", "machine", "credentials", "config", "with"}
 
 // nodeConfig is the content of a node's YAML file, by flag name.
 type nodeConfig map[string]any

@@ -82,7 +82,9 @@ func (o *MachineOptions) installNodes(ctx context.Context, membership enrollment
 	if err := renameio.WriteFile(o.getPath(caFileName), []byte(root), 0o644); err != nil {
 		return err
 	}
-	o.hostedRoles = o.chooseHostedRoles()
+	if err := o.writeHostedRoles(); err != nil {
+		return err
+	}
 	for _, role := range o.roles {
 		if err := o.writeNodeFiles(role, membership, owner); err != nil {
 			return fmt.Errorf("install the %s node: %w", role, err)

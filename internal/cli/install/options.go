@@ -50,9 +50,8 @@ type MachineOptions struct {
 	NoStart           bool               `help:"Only write the files. 'faircam start' starts the nodes later."`
 	Timeout           time.Duration      `default:"2m" help:"How long to wait for the control nodes, and for this machine's nodes to be ready."`
 
-	roles       []cluster.Role
-	hostedRoles []cluster.Role
-	settings    []setting
+	roles    []cluster.Role
+	settings []setting
 	// installedAddress is the host in the installed configurations. With findsAddress it is not the default of Address.
 	installedAddress string
 	findsAddress     bool
@@ -180,12 +179,6 @@ func (o *MachineOptions) buildConfig(role cluster.Role, membership enrollment.Me
 		config["failure-domain"] = string(o.FailureDomain)
 	}
 	switch {
-	case role == cluster.RoleCapture && len(o.hostedRoles) > 0:
-		var paths []string
-		for _, hosted := range o.hostedRoles {
-			paths = append(paths, o.getConfigPath(hosted))
-		}
-		config[withFlag] = paths
 	case role == cluster.RoleControl:
 		config["peer-listen"], config["peer-advertise"] = o.buildAddress(listenHost, role, peerPortOffset),
 			o.buildAddress(o.Address, role, peerPortOffset)

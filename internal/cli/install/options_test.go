@@ -24,7 +24,7 @@ func TestHostNameIsAdvertisedAndEveryListenerHasAnIPAddress(t *testing.T) {
 }
 
 func TestUnitRunsAnExecutableOutsideThePackage(t *testing.T) {
-	require.Contains(t, buildUnitFiles("/opt/100% video/faircam")[unitTemplateName],
+	require.Contains(t, Layout{}.buildUnitFiles("/opt/100% video/faircam")[unitTemplateName],
 		`ExecStart="/opt/100%% video/faircam" node --config /etc/faircam/%i.yaml`)
 }
 
@@ -33,4 +33,11 @@ func TestRepeatedJoinDropsNoSecondDocumentOfAConfiguration(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("name: a\n---\nfailure-domain: b\n"), 0o600))
 	_, err := replaceValues(path, nodeConfig{"name": "b"})
 	require.ErrorContains(t, err, "second document")
+}
+
+func TestCaptureUnitRunsTheHostedRoles(t *testing.T) {
+	files := Layout{}.buildUnitFiles(packagedExecutable, "record")
+	require.Equal(t, "[Service]\nEnvironment=FAIRCAM_WITH=/etc/faircam/record.yaml\n", files["faircam@capture.service.d/hosted.conf"])
+	require.Contains(t, files["faircam@record.service.d/hosted.conf"], "RefuseManualStart=yes")
+	require.Empty(t, files["faircam@detect.service.d/hosted.conf"])
 }

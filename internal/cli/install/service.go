@@ -1,7 +1,6 @@
 package install
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -68,28 +67,33 @@ func (l Layout) startNodes(ctx context.Context, roles []cluster.Role, timeout ti
 	if err != nil {
 		return err
 	}
-	processes := l.groupByProcess(roles)
+	processes, hostedRoles := l.planProcesses(roles)
 	if l.usesSystemd() {
-		if err := l.enableUnits(ctx, executable, slices.Sorted(maps.Keys(processes))); err != nil {
+		if err := l.enableUnits(ctx, executable, slices.Sorted(maps.Keys(processes)), hostedRoles); err != nil {
 			return err
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for role, members := range processes {
-		group.Go(func() error { return l.startProcessAndWait(ctx, executable, role, members) })
+		arguments := []string{executable, "node", "--config", l.getConfigPath(role)}
+		if role == cluster.RoleCapture && len(hostedRoles) > 0 {
+			arguments = append(arguments, "--with", l.buildWithValue(hostedRoles))
+		}
+		group.Go(func() error { return l.startProcessAndWait(ctx, arguments, role, members) })
 	}
 	return group.Wait()
 }
 
 // startProcessAndWait starts the process of role unless it runs, and waits until the nodes of members are ready.
-func (l Layout) startProcessAndWait(ctx context.Context, executable string, role cluster.Role, members []cluster.Role) error {
+func (l Layout) startProcessAndWait(ctx context.Context, arguments []string, role cluster.Role, members []cluster.Role) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if _, err := loadNodeConfig(l.getConfigPath(role)); err != nil {
+	host, err := loadNodeConfig(l.getConfigPath(role))
+	if err != nil {
 		return err
 	}
-	if !l.usesSystemd() && l.findProcess(role) == 0 {
-		process, err := l.startProcess(ctx, executable, role)
+	if !l.usesSystemd() && host.findProcess() == 0 {
+		process, err := l.startProcess(ctx, arguments, role)
 		if err != nil {
 			return fmt.Errorf("start the %s node: %w", role, err)
 		}
@@ -112,13 +116,13 @@ func (l Layout) startProcessAndWait(ctx context.Context, executable string, role
 }
 
 // startProcess runs a node in a session of its own, so that it outlives this command and its terminal.
-func (l Layout) startProcess(ctx context.Context, executable string, role cluster.Role) (*exec.Cmd, error) {
+func (l Layout) startProcess(ctx context.Context, arguments []string, role cluster.Role) (*exec.Cmd, error) {
 	logFile, err := os.OpenFile(l.getLogPath(role), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	command := exec.Command(executable, "node", "--config", l.getConfigPath(role))
+	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = "/", logFile, logFile,
 		&syscall.SysProcAttr{Setsid: true}
 	if l.isSystem() {
@@ -139,14 +143,15 @@ func (l Layout) stopNode(ctx context.Context, role cluster.Role) error {
 	if err != nil {
 		return err
 	}
-	pid := cmp.Or(config.findProcess(), l.findProcess(role))
+	pid := config.findProcess()
 	if pid == 0 {
 		return nil
 	}
 	if err := syscall.Kill(pid, syscall.SIGTERM); err != nil {
 		return err
 	}
-	return waitUntil(ctx, func() bool { return l.findProcess(role) != pid })
+	// The nodes of a shared process release their locks one by one.
+	return waitUntil(ctx, func() bool { return config.findProcess() != pid && !slices.Contains(l.listSharedProcessIDs(), pid) })
 }
 
 func (l Layout) describeLog(role cluster.Role) string {

@@ -34,4 +34,11 @@ func TestConvergedMachineStartsAndStopsAsOneProcess(t *testing.T) {
 	m.Run("start", "record", "--directory", "m1")
 	waitForAliveCount(t, m.WithGateway(first.APIURL, first.AdminToken), 8)
 	require.Len(t, listProcesses("m1"), 1)
+
+	// Another supervisor can run a configuration by itself.
+	m.Run("stop", "capture", "--directory", "m1")
+	m.Start("capture.log", "node", "--config", "m1/capture.yaml")
+	clitest.WaitUntil(t, "the capture node runs", func() bool { return node.FindLockHolder(m.GetPath("m1/capture")) != 0 })
+	m.Run("start", "--directory", "m1")
+	require.Len(t, listProcesses("m1"), 3)
 }

@@ -36,16 +36,18 @@ func (l Layout) usesSystemd() bool { return l.isSystem() && fileExists("/run/sys
 func getUnitName(role cluster.Role) string { return "faircam@" + string(role) + ".service" }
 
 // buildUnitFiles returns the content of the files that belong in unitDirectory, by relative path.
-func buildUnitFiles(executable string, hostedRoles ...cluster.Role) map[string]string {
+func (l Layout) buildUnitFiles(executable string, hostedRoles ...cluster.Role) map[string]string {
 	files := map[string]string{getUnitName(cluster.RoleCapture) + ".d/ordering.conf": captureOrdering}
 	for _, role := range enrollment.AllRoles {
 		files[getUnitName(role)+".d/timer-slack.conf"] = fmt.Sprintf("[Service]\nTimerSlackNSec=%d\n", node.GetTimerSlack(role))
 	}
-	for _, role := range node.HostedRoles {
-		path := getUnitName(role) + ".d/hosted.conf"
-		if files[path] = ""; slices.Contains(hostedRoles, role) {
-			files[path] = hostedUnit
-		}
+	getHostedPath := func(role cluster.Role) string { return getUnitName(role) + ".d/hosted.conf" }
+	for _, role := range append(slices.Clone(node.HostedRoles), cluster.RoleCapture) {
+		files[getHostedPath(role)] = ""
+	}
+	for _, role := range hostedRoles {
+		files[getHostedPath(role)] = hostedUnit
+		files[getHostedPath(cluster.RoleCapture)] = "[Service]\nEnvironment=FAIRCAM_WITH=" + l.buildWithValue(hostedRoles) + "\n"
 	}
 	if executable != packagedExecutable || !fileExists(packagedUnitPath) {
 		quoted := strings.ReplaceAll(strconv.Quote(executable), "%", "%%")
@@ -54,9 +56,8 @@ func buildUnitFiles(executable string, hostedRoles ...cluster.Role) map[string]s
 	return files
 }
 
-func (l Layout) enableUnits(ctx context.Context, executable string, roles []cluster.Role) error {
-	hostedRoles := slices.DeleteFunc(l.listRoles(), func(role cluster.Role) bool { return l.getProcessRole(role) == role })
-	for name, content := range buildUnitFiles(executable, hostedRoles...) {
+func (l Layout) enableUnits(ctx context.Context, executable string, roles, hostedRoles []cluster.Role) error {
+	for name, content := range l.buildUnitFiles(executable, hostedRoles...) {
 		path := filepath.Join(unitDirectory, name)
 		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 			return err
