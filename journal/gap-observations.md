@@ -30,6 +30,8 @@ A lost connection is published after 1 s, because that is how long a shared loss
 - Confirming every observation would have blamed cameras for a successor's slow first handshake. Only a gap that follows video is compared.
 - A reboot across two moves stayed wrong. The owner had two of its four cameras in the outage, so nothing was confirmed, and each new owner took the refusals of its first 3 s for another node's session. A camera
   that answers now confirms the observation, a new owner inherits that outage, and such a refusal makes no claim after a lost connection.
+- An owner that died in an outage's first second had published nothing, so 10 s of outage were all `capture_failover`. A new owner now confirms `camera_unreachable` once it has lasted 3 s, unless the camera
+  names its session limit. That gap became 1 s of failover and then the camera's.
 
 ## Results
 

@@ -126,3 +126,22 @@ func TestRebootKeepsItsCauseAcrossTwoMoves(t *testing.T) {
 		})
 	}
 }
+
+// The camera refuses every node from 8 s to 18 s, and its owner dies before it has published that.
+func TestOutageThatOutlastsAFailoverIsTheCamerasFromThen(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{kind: singleSessionCamera, gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(8200 * time.Millisecond)
+		c.sessionCount.Add(1)
+		nodes[0].crash()
+		time.Sleep(time.Second)
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveOwnerDead})
+		time.Sleep(9 * time.Second)
+		c.sessionCount.Add(-1)
+		time.Sleep(10 * time.Second)
+		require.Len(t, c.listGaps(), 2)
+		require.Equal(t, cluster.CauseCaptureFailover, c.getListedCause(8*time.Second))
+		require.Equal(t, cluster.CauseCameraUnreachable, c.getListedCause(9*time.Second))
+	})
+}

@@ -70,6 +70,17 @@ func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
 	g.state.Gap = gap
 }
 
+// confirmOutage is called after a failed connection attempt. A node that has had no video yet confirms the camera's outage
+// once that has outlasted a slow handshake and the close of another node's session. Only the gap's end then says so.
+func (g *gapTracker) confirmOutage(now clock.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if state := &g.state; !state.followsVideo && !state.IsConfirmed && state.Cause == cluster.CauseCameraUnreachable &&
+		now.Sub(state.since) >= stallThreshold {
+		state.IsConfirmed = g.isLossConfirmed(state.since)
+	}
+}
+
 // publishCause publishes the open gap, once. A connection failure waits for publishDueCause until it is comparisonDelay old.
 func (g *gapTracker) publishCause(now clock.Time) {
 	g.mutex.Lock()

@@ -113,6 +113,9 @@ func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminen
 		m.arbiter.setMainStreamRefused(true)
 	}
 	m.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
+	if m.assignment.isOwner() && !rtsp.IsSessionLimit(err) { // A failed owner's session can outlast it.
+		m.observer.gaps.confirmOutage(now)
+	}
 	// A stalled camera and a vanished one look alike until the next attempt.
 	if isResuming || rtsp.GetCause(err) != cluster.CauseCameraStalled {
 		m.observer.publishCause()
