@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -11,18 +12,21 @@ const (
 	stalledCommitTime = 2500 * time.Millisecond
 	// healthyCommitTime bounds the commits of a domain that can take both copies.
 	healthyCommitTime = 500 * time.Millisecond
+	// recentHeartbeatAge is less than the time in which the lag rises to stalledCommitTime, so that a record node which has
+	// stopped is not taken for one behind a cut.
+	recentHeartbeatAge = 500 * time.Millisecond
 )
 
 // checkStalledDomain lets epochs accept two copies in one of two failure domains while every record node of the other
 // has a stalled commit, long before those nodes declare their disks hung. A node cannot decide that alone, because a
 // stall of all disks leaves nowhere better to write. The allowance lasts for memberDownTimeout, since a slow disk that
-// writers avoid has no commit to report.
+// writers avoid has no commit to report. A cut between the two domains has the same effect.
 func (p *nodesetPolicy) checkStalledDomain() {
-	if p.hasStalledDomain() {
+	if p.hasStalledDomain() || p.hasCutBetweenDomains() {
 		wasAllowed := p.isOneDomainAllowed()
 		p.oneDomainUntil = time.Now().Add(memberDownTimeout)
 		if !wasAllowed {
-			p.logger.Warn("the disks of one of two failure domains are stalled; both copies may go to the other")
+			p.logger.Warn("one of two failure domains is stalled or unreachable for writers; both copies may go to the other")
 			p.markOutdatedNodesets()
 		}
 	}
@@ -52,4 +56,35 @@ func (p *nodesetPolicy) hasStalledDomain() bool {
 		hasHealthyQuorum = hasHealthyQuorum || longest < healthyCommitTime && len(machines) >= cluster.WriteCopyCount
 	}
 	return isStalled && hasHealthyQuorum
+}
+
+// hasCutBetweenDomains reports whether a capture node reaches two record machines of its own domain and none of the only
+// other one, although those send heartbeats. A leader hears both sides of such a cut through a witness.
+func (p *nodesetPolicy) hasCutBetweenDomains() bool {
+	layout := p.store.getLayout()
+	if layout.CountWritableDomains() != cluster.WriteCopyCount {
+		return false
+	}
+	return slices.ContainsFunc(layout.ListNodes(cluster.RoleCapture), func(writer cluster.Node) bool {
+		health := p.monitor.getHealth(writer.Name)
+		report := health.report.Capture
+		if !health.isAlive() || report == nil || len(report.UnreachableRecordNodes) == 0 ||
+			report.MaxRecordingLag < stalledCommitTime && !p.isOneDomainAllowed() {
+			return false
+		}
+		localMachines, isRemoteRunning := map[string]bool{}, false
+		for _, member := range layout.getRecordSubset(writer.Name) {
+			isLocal := member.Node.GetFailureDomain() == writer.GetFailureDomain()
+			switch isReachable := !slices.Contains(report.UnreachableRecordNodes, member.Node.Name); {
+			case !member.Node.CanTakeWork():
+			case isReachable && !isLocal:
+				return false
+			case isReachable:
+				localMachines[member.Node.Machine] = true
+			case !isLocal:
+				isRemoteRunning = isRemoteRunning || time.Since(p.monitor.getHealth(member.Node.Name).heardAt) < recentHeartbeatAge
+			}
+		}
+		return isRemoteRunning && len(localMachines) >= cluster.WriteCopyCount
+	})
 }

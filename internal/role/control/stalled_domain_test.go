@@ -52,3 +52,29 @@ func TestOtherStallsKeepTheCopiesInTwoDomains(t *testing.T) {
 		}
 	})
 }
+
+func TestCutBetweenTwoDomainsLetsWritersUseTheirOwn(t *testing.T) {
+	runWithTwoRacks(t, func(t *testing.T, h *harness) {
+		writer := h.startNode("capture-0", cluster.RoleCapture)
+		writer.Registration.Domain = "rack-0"
+		reportLinks := func(lag time.Duration, unreachable ...string) {
+			writer.Report.Capture.MaxRecordingLag, writer.Report.Capture.UnreachableRecordNodes = lag, unreachable
+			h.advanceTime(time.Second)
+		}
+		reportLinks(time.Second, "record-2") // The writer is not behind yet.
+		reportLinks(time.Minute, "record-0")
+		reportLinks(time.Minute, "record-0", "record-2") // One machine is no write quorum.
+		h.requireQuorums(true)
+
+		reportLinks(3*time.Second, "record-2")
+		h.requireQuorums(false)
+		expectedEpoch := h.store.cameras["0"].LastEpoch
+		reportLinks(time.Second, "record-2")
+		h.advanceTime(2 * memberDownTimeout)
+		require.Equal(t, expectedEpoch, h.store.cameras["0"].LastEpoch)
+
+		reportLinks(time.Second)
+		h.advanceTime(memberDownTimeout + scanInterval)
+		h.requireQuorums(true)
+	})
+}

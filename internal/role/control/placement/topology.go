@@ -111,6 +111,9 @@ func (t *Topology) ListSnapshotHolders() []cluster.Node {
 // ListWritableNodes returns the record nodes that new nodesets may prefer. The slice is read-only.
 func (t *Topology) ListWritableNodes() []cluster.Node { return t.writableNodes }
 
+// CountWritableDomains returns the number of failure domains of ListWritableNodes.
+func (t *Topology) CountWritableDomains() int { return t.writableDomainCount }
+
 // arc is the part [start, start+length) of the unit circle that a node occupies.
 type arc struct {
 	node          *cluster.Node
