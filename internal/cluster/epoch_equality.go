@@ -15,5 +15,5 @@ func (e *Epoch) isEqual(other *Epoch) bool {
 		e.OpenedAt == other.OpenedAt && e.Import == other.Import && e.Outdated == other.Outdated &&
 		(e.Seal == other.Seal || e.Seal != nil && other.Seal != nil && *e.Seal == *other.Seal) &&
 		e.RequestID == other.RequestID && e.IsPlanned == other.IsPlanned && slices.Equal(e.Domains, other.Domains) &&
-		e.Format == other.Format
+		e.Format == other.Format && e.MoveReason == other.MoveReason
 }
