@@ -193,8 +193,12 @@ func (c *AuditCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	return printList(s, entries, "TIME USER ADDRESS ACTION STATUS TARGET DETAIL", func(entry api.AuditEntry) []any {
+		user := entry.User
+		if strings.HasPrefix(entry.Gateway, entry.Cell+"/") { // A cell could give its entry the name of a user of the hub.
+			user = "[" + entry.Cell + "] " + user
+		}
 		return []any{
-			entry.Time, entry.User, entry.Address, entry.Action, entry.Status,
+			entry.Time, user, entry.Address, entry.Action, entry.Status,
 			entry.Object, entry.Detail,
 		}
 	})

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -49,6 +51,21 @@ func TestPlanHasWhatHasEndedAndNoCompleteFileHas(t *testing.T) {
 		makeTestPiece(10*time.Minute, 20*time.Minute), makeTestPiece(8*time.Minute, 10*time.Minute),
 		makeTestPiece(2*time.Minute, 5*time.Minute),
 	}}, planned)
+}
+
+func TestTruncatedFileIsCopiedAgain(t *testing.T) {
+	t.Parallel()
+	files := openTestDirectory(t, "20270108T090000Z_20270108T090100Z.zip")
+	var intact bytes.Buffer
+	require.NoError(t, zip.NewWriter(&intact).Close())
+	require.NoError(t, os.WriteFile(filepath.Join(files.root, "north.gate", "20270108T090100Z_20270108T090200Z.zip"), intact.Bytes(), 0o600))
+	needed := []piece{makeTestPiece(0, 2*time.Minute)}
+
+	require.NoError(t, files.setAsideDamagedFiles(needed))
+
+	planned, err := planPieces(files, needed, clock.FromStd(testStart.Add(time.Hour)))
+	require.NoError(t, err)
+	require.Equal(t, map[string][]piece{"north": {makeTestPiece(0, time.Minute)}}, planned)
 }
 
 func TestFileStandsOnlyForWhatItsManifestCompletes(t *testing.T) {

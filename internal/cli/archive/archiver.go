@@ -72,7 +72,7 @@ func newArchiver(command *Command, client *apiclient.Client, files directory) *a
 func (a *archiver) runOnce(ctx context.Context) error {
 	_, err := a.runPass(ctx, nil, true)
 	if a.downloads.Wait(); a.failedCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d pieces are not copied", a.failedCount))
+		err = errors.Join(err, fmt.Errorf("pieces that are not copied: %d", a.failedCount))
 	}
 	return errors.Join(err, ctx.Err())
 }
@@ -110,7 +110,13 @@ func (a *archiver) runPass(ctx context.Context, earlier []piece, isFull bool) (r
 		alertAge = min(alertAge, 2*fullPassInterval)
 	}
 	needed, listError := a.listNeeded(ctx, status.Time, alertAge)
+	if isFull {
+		listError = errors.Join(listError, a.files.setAsideDamagedFiles(needed))
+	}
 	planned, err := planPieces(a.files, append(needed, earlier...), clock.FromStd(status.Time))
+	if a.Once {
+		reportUnfinishedPieces(needed, clock.FromStd(status.Time))
+	}
 	for cell, pieces := range planned {
 		remaining = append(remaining, pieces...)
 		a.startCell(ctx, cell, pieces)
@@ -119,6 +125,14 @@ func (a *archiver) runPass(ctx context.Context, earlier []piece, isFull bool) (r
 		err = errors.Join(err, a.deleteOldFiles(ctx, clock.FromStd(status.Time.Add(-a.Keep.Duration))))
 	}
 	return remaining, errors.Join(listError, err)
+}
+
+func reportUnfinishedPieces(needed []piece, now clock.Time) {
+	for _, part := range needed {
+		if part.End > now {
+			fmt.Fprintf(os.Stderr, "%q from %s to %s has not ended, so a later run copies the rest\n", part.camera, part.Start, part.End)
+		}
+	}
 }
 
 func (a *archiver) startCell(ctx context.Context, cell string, pieces []piece) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"archive/zip"
 	"cmp"
 	"crypto/ed25519"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -93,6 +95,36 @@ func (d directory) listFiles(cameraID string) (files []storedFile, _ error) {
 		}
 	}
 	return files, err
+}
+
+// setAsideDamagedFiles renames the files of needed that are truncated, so that they are copied again. It reads only their
+// ZIP directories.
+func (d directory) setAsideDamagedFiles(needed []piece) error {
+	intervals := map[string][]clock.Interval{}
+	for _, part := range needed {
+		if cameraIDPattern.MatchString(part.camera) {
+			intervals[part.camera] = append(intervals[part.camera], part.Interval)
+		}
+	}
+	var failures []error
+	for cameraID, cameraIntervals := range intervals {
+		files, err := d.listFiles(cameraID)
+		failures = append(failures, err)
+		for _, file := range files {
+			if !slices.ContainsFunc(cameraIntervals, file.Overlaps) {
+				continue
+			}
+			reader, err := zip.OpenReader(file.path)
+			if err == nil {
+				err = reader.Close()
+			} else if errors.Is(err, zip.ErrFormat) {
+				fmt.Fprintf(os.Stderr, "%s is damaged, and is copied again\n", file.path)
+				err = os.Rename(file.path, file.path+".damaged")
+			}
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(failures...)
 }
 
 // storeKey keeps every key that has signed a file, since a cell that is created again has another.
