@@ -200,12 +200,25 @@ func TestPictureHasTheDisplayAspectRatio(t *testing.T) {
 func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
 	mediatest.UseCompanion(t)
 	frames, checksums := encodeClip(t, "testsrc2=duration=1:size=640x360", mediatest.H264)
-	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
-		t.Run(signal.String(), func(t *testing.T) {
-			stage := startStage(t)
+	// frameCost decides whether the failed request reaches the next sample or has a single frame.
+	for name, test := range map[string]struct {
+		signal    syscall.Signal
+		frameCost time.Duration
+		lostCount int
+	}{
+		"killed in a sample":      {syscall.SIGKILL, time.Microsecond, 1},
+		"killed before a sample":  {syscall.SIGKILL, quantum, 0},
+		"stopped in a sample":     {syscall.SIGSTOP, time.Microsecond, 1},
+		"stopped before a sample": {syscall.SIGSTOP, quantum, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stage, signal := startStage(t), test.signal
 			active, other := openStream(t, stage), openStream(t, stage)
 			active.decodeFrames(frames[:7])
 			other.decodeFrames(frames[:7])
+			stage.mutex.Lock()
+			active.frameCost = test.frameCost
+			stage.mutex.Unlock()
 			failedID := listCompanions(t)[0]
 			require.NoError(t, syscall.Kill(failedID, signal))
 			for _, frame := range frames[7:11] { // up to the next sample
@@ -226,8 +239,8 @@ func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
 			}
 			stage.mutex.Unlock()
 			active.decodeFrames(frames[11:])
-			active.requireChecksums(checksums, 4)
-			require.Equal(t, 1, active.skips[detector.SkipDecoderFailed], "only the sample of the failed request is lost")
+			active.requireChecksums(checksums, 5-test.lostCount)
+			require.Equal(t, test.lostCount, active.skips[detector.SkipDecoderFailed], "only the sample of the failed request is lost")
 			require.Equal(t, signal == syscall.SIGSTOP, slices.Contains(listCompanions(t), failedID), "before its timeout")
 		})
 	}
