@@ -16,7 +16,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
-	"github.com/faircam/faircam/internal/detector/mosaic"
 )
 
 const (
@@ -59,9 +58,6 @@ func (c *Config) applyDefaults(common node.Config) error {
 // getCapacityFPS returns the guaranteed samples a second that the node can analyze if all of each picture changes.
 func (c *Config) getCapacityFPS(common node.Config, format detector.PictureFormat) float64 {
 	modelTime := format.CPUTime
-	if format.TakesMosaics {
-		modelTime = time.Duration(mosaic.CongestedShare * float64(modelTime))
-	}
 	switch {
 	case c.DetectFPS != 0:
 		return c.DetectFPS
