@@ -54,6 +54,16 @@ Multiplying each node's interval by the node count left them doubling in lockste
 "Answered once" was not enough evidence in either direction. A device that queues OPTIONS too answers nothing at first, so a late response to any of its streams also counts (13.3 to 16.6 s, with a minimum of 12.8).
 And a camera that lost power after its first answer would have been found up to 8 s late, so attempts are free again while it accepts no connection.
 
+The virtual-clock model lacked the planner. On real processes its trials of the late cameras added their own handshakes, and other values than the reproduction's failed. An owner now reports no delay while it
+and another node wait at a device that is making progress, and substreams hold back their login while a main stream waits. Seconds until every main stream has a session, one run each, with both changes together:
+
+| device | before | after | one handshake for each main stream |
+| --- | --- | --- | --- |
+| 16 channels, 200 ms | 24.9 (109 connections) | 13.8 (54) | 6.4 |
+| 12 channels, 600 ms | over 80 (158) | 34.3 (44) | 14.4 |
+
+The rest is the substreams' first requests, which are sent before anything shows a queue, and the trials that began during the reboot.
+
 ## Names and tracks
 
 Go's dialer tries the addresses of one family in turn, so a dead first one took half of the 60 s. They now start 150 ms apart. The last answer is also tried when DNS fails or is silent for 250 ms, but not after

@@ -58,7 +58,7 @@ func (m *mainStream) run(ctx context.Context, source streamSource) {
 	defer stream.Close()
 	m.source = mainSource{client: rtsp.NewClient(options), stream: stream}
 	defer m.source.client.Close()
-	m.reception.state.update(func(state *receptionState) { state.client = m.source.client })
+	m.reception.state.update(func(state *receptionState) { state.client, state.stream = m.source.client, stream })
 	if m.reception.segmenter.getReceivedUntil() != 0 {
 		m.recordLoss(cluster.Gap{Cause: cluster.CauseStarting, Message: "the camera's URL changed"})
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -21,8 +22,9 @@ type reception struct {
 
 type receptionState struct {
 	client        *rtsp.Client
-	lastArrival   clock.Time    // of a frame
-	frameInterval time.Duration // its usual distance from the next
+	stream        *device.Stream // of client
+	lastArrival   clock.Time     // of a frame
+	frameInterval time.Duration  // its usual distance from the next
 	// streamingSince is the capture time of the keyframe from which the video is contiguous, or zero during a gap.
 	streamingSince   clock.Time
 	isRefused        bool // see cluster.SessionReport

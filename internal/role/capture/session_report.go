@@ -14,6 +14,10 @@ func (s *supervisor) listSessionReports(pipelines []*pipeline, now clock.Time) (
 		if p.assignment.isOwner() && p.observer.gaps.getState().Cause == cluster.CauseAuthenticationFailed {
 			session.ReceiveDelay = 0 // The camera answers, and a trial's logins could lock its account.
 		}
+		if stream := p.reception.getState().stream; session.ReceiveDelay > cluster.MaxTimelyDelay && p.assignment.isOwner() &&
+			stream != nil && stream.IsQueuedAtDevice() {
+			session.ReceiveDelay = 0 // A trial would only lengthen the queue.
+		}
 		if p.assignment.isStandby() || p.assignment.isCandidate() || max(session.ReceiveDelay, session.StorageWait) > cluster.MaxTimelyDelay {
 			sessions = append(sessions, session)
 		}

@@ -56,6 +56,8 @@ type Stream struct {
 	login       *loginGate // nil before SetCredentials
 	wasRejected bool       // at its latest login
 	claim       claimSchedule
+	// waitedAt is when the stream last waited for a handshake that the device works on.
+	waitedAt time.Time
 	// lacksSession is true if the latest attempt was refused for a session limit, or yielded.
 	lacksSession bool
 

@@ -124,3 +124,17 @@ func TestDeviceThatRestartsDuringAHandshakeIsFoundAtOnce(t *testing.T) {
 		assert.Equal(t, 1, device.countReceiving("main"))
 	})
 }
+
+func TestMainStreamsPassSubstreamsInTheQueueOfADevice(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		device := &recorder{describeDuration: 200 * time.Millisecond}
+		device.start(t, 2)
+		device.addChannels(16, 0, "sub", RankAnalysis, testPassword)
+		streams := device.addChannels(16, 0, "main", RankRecording, testPassword)
+		time.Sleep(4 * time.Second)
+		assert.True(t, streams[0].IsQueuedAtDevice())
+		time.Sleep(7500 * time.Millisecond) // The logins of all streams would take until 12.8 s.
+		assert.Equal(t, 16, device.countReceiving("main"))
+		assert.False(t, streams[0].IsQueuedAtDevice())
+	})
+}

@@ -104,6 +104,7 @@ func (s *Stream) checkGate(gate *loginGate, now time.Time) error {
 
 // BeginLogin implements rtsp.Budget.
 func (s *Stream) BeginLogin(ctx context.Context, username, password string, timeout time.Duration) (func(error), error) {
+	s.waitForMainStreams(ctx)
 	s.registry.mutex.Lock()
 	defer s.registry.mutex.Unlock()
 	gate := s.device.logins[credentials{username, password}]

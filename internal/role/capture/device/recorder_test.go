@@ -138,7 +138,7 @@ func (r *recorder) describeStream(path, authorization string) (status int, body 
 }
 
 // addStream dials as a pipeline does, and holds each session until it must yield.
-func (r *recorder) addStream(nodeIndex int, camera, name string, rank Rank, password string) {
+func (r *recorder) addStream(nodeIndex int, camera, name string, rank Rank, password string) *Stream {
 	path, ctx := camera+"/"+name, r.t.Context()
 	options := rtsp.Options{
 		URL: fmt.Sprintf("rtsp://%s/%s", r.listener.Addr(), path), Username: "user", Password: password,
@@ -173,13 +173,15 @@ func (r *recorder) addStream(nodeIndex int, camera, name string, rank Rank, pass
 			stream.EndAttempt(err)
 		}
 	})
+	return stream
 }
 
 // addChannels adds one stream of each of count channels, spread over the nodes from firstNode on.
-func (r *recorder) addChannels(count, firstNode int, name string, rank Rank, password string) {
+func (r *recorder) addChannels(count, firstNode int, name string, rank Rank, password string) (streams []*Stream) {
 	for index := range count {
-		r.addStream(firstNode+index, fmt.Sprint("channel", index), name, rank, password)
+		streams = append(streams, r.addStream(firstNode+index, fmt.Sprint("channel", index), name, rank, password))
 	}
+	return streams
 }
 
 func (r *recorder) countReceiving(name string) (count int) {
