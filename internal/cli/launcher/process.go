@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -73,7 +74,7 @@ func (n *Node) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = append(os.Environ(), n.environment...)
 	subprocess.BindToParent(command)
-	if err := subprocess.StartWithTimerSlack(command, node.GetTimerSlack(n.Role)); err != nil {
+	if err := subprocess.StartWithTimerSlack(command, node.GetTimerSlack(cmp.Or(n.host, n).Role)); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
 	started := &process{Process: command.Process, exited: make(chan struct{})}
