@@ -13,6 +13,8 @@ const (
 	meterTimeConstant = 500 * time.Millisecond
 	// A camera has one frame in flight. It keeps its rate if that frame waits for one batch and runs in the next.
 	maxBatchDuration = detector.SlotDuration / 2
+	// maxFilledBatchDuration replaces it for a sender that is short of CPU, and so samples about once a second.
+	maxFilledBatchDuration = 4 * maxBatchDuration
 	// A node with batches in progress that finishes none for stallThreshold has no capacity. A
 	// longer batch counts as that long, so that the estimate recovers quickly after a pause.
 	stallThreshold = time.Second
@@ -77,6 +79,17 @@ func (m *loadMeter) computeBatchSize(queuedCount int) int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return min(max(int(m.timelyBatchSize), (queuedCount+m.workerCount-1)/m.workerCount), detector.MaxBatchSize)
+}
+
+// computeFilledBatchSize is the least size for the frames of a sender that is short of CPU. The shortage probably slows
+// this node too, and dividing the frames among the workers would then only multiply the cost of the batches.
+func (m *loadMeter) computeFilledBatchSize() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.elapsedSeconds == 0 {
+		return 1
+	}
+	return int(min(maxFilledBatchDuration.Seconds()*m.frameCount/m.elapsedSeconds, detector.MaxBatchSize))
 }
 
 // failBatch ends a batch without any result, whose duration says nothing about the capacity.

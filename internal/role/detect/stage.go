@@ -105,6 +105,9 @@ func (s *stage) collectBatch(ctx context.Context, batch []fairqueue.Ticket[job])
 	defer s.fillMutex.Unlock()
 	ticket, err := s.queue.Pop(ctx)
 	batchSize := s.server.meter.computeBatchSize(1 + s.queue.Len())
+	if ticket.Item.fillDeadline.After(ticket.Item.receivedAt) {
+		batchSize = max(batchSize, s.server.meter.computeFilledBatchSize())
+	}
 	for deadline := ticket.Item.fillDeadline; err == nil; ticket, err = s.popBefore(ctx, deadline) {
 		batch = append(batch, ticket)
 		if len(batch) == batchSize {

@@ -35,3 +35,16 @@ func TestBatchFillsUntilTheEarliestDeadlineOfItsFrames(t *testing.T) {
 		})
 	}
 }
+
+func TestStarvedNodeFillsBatchesOnlyForASenderThatIsShortOfCPU(t *testing.T) {
+	for fillTime, expectedSize := range map[time.Duration]int{0: 2, time.Millisecond: 5} {
+		s := &stage{server: &Server{meter: loadMeter{workerCount: 5}}, queue: fairqueue.NewQueue[job](fairqueue.Config{})}
+		now := time.Now()
+		s.server.meter.startBatch(now)
+		s.server.meter.finishBatch(now, 1, 75*time.Millisecond)
+		for index := range 8 {
+			s.queue.TryPush(fmt.Sprint(index), job{receivedAt: now, fillDeadline: now.Add(fillTime)}, 1)
+		}
+		require.Len(t, s.collectBatch(t.Context(), nil), expectedSize)
+	}
+}
