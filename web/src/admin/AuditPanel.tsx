@@ -19,8 +19,10 @@ interface AuditFilter {
   end?: number;
 }
 
-function describeCaller({ user, token_id, via_link }: AuditEntry): string {
-  return (via_link ? `Viewer of a link by ${user}` : user) + (token_id ? ` (token ${token_id})` : '');
+function describeCaller({ user, token_id, via_link, cell, gateway }: AuditEntry): string {
+  // A cell could give its entry the name of a user of the hub.
+  const origin = cell && gateway.startsWith(`${cell}/`) ? `[${cell}] ` : '';
+  return origin + (via_link ? `Viewer of a link by ${user}` : user) + (token_id ? ` (token ${token_id})` : '');
 }
 
 const COLUMNS: Column<AuditEntry>[] = [

@@ -35,10 +35,12 @@ export const querySession = () => queryJson<api.Session>('/session');
 export const queryStatus = () => queryJson<api.Status>('/status');
 export const queryCoverage = () => queryJson<api.Coverage>('/coverage');
 /** At a hub, the lists with `partial` omit the stations that ConnectionBanner names. */
-export const queryCameras = () => queryAllPages<api.Camera>('/cameras', { include_removed: true, partial: true });
+export const queryCameras = (site?: string) =>
+  queryAllPages<api.Camera>('/cameras', { site, include_removed: true, partial: true });
 export const queryCamera = (id: string) => queryJson<api.Camera>(encodePath`/cameras/${id}`);
 export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alerts/${id}`);
 export const queryHolds = () => queryAllPages<api.Hold>('/holds', { partial: true });
+export const queryCells = () => queryAllPages<api.Cell>('/cells');
 export const queryUsers = () => queryAllPages<api.User>('/users');
 export const querySites = () => queryAllPages<api.Site>('/sites', { partial: true });
 export const queryLayouts = () => queryAllPages<api.Layout>('/session/layouts');

@@ -7,6 +7,7 @@ export type {
   ArmedPeriod,
   AuditEntry,
   CameraCounts,
+  Cell,
   Health,
   Hold,
   Layout,

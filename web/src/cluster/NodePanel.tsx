@@ -1,17 +1,21 @@
 import { useState } from 'preact/hooks';
 import { updateNode, type NodeAction } from '../api/commands';
-import { queryStatus } from '../api/queries';
+import { queryCells, queryStatus } from '../api/queries';
 import type { ClusterNode, Status } from '../api/types';
 import { formatCount, formatIdentifier } from '../lib/format';
+import { SECOND } from '../lib/time';
+import { useQuery } from '../state/polling';
 import { isClusterAdmin } from '../state/session';
 import { ConfirmButton, sendWithOverride } from '../ui/Dialog';
 import { SegmentedControl } from '../ui/fields';
 import { StatusLabel } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
+import { CellTable } from './CellTable';
 import { describeLoad, getNodeHealth, listNodeActions, sortNodes } from './node-summary';
 
 const ROLE_FILTERS = ['all', 'capture', 'record', 'detect', 'control', 'gateway'];
+const CELL_FILTER = 'cells';
 const CONSEQUENCES: Record<NodeAction, string> = {
   drain: 'Its work moves as soon as other nodes can take it. It may be stopped once it shows Drained.',
   undrain: 'It takes work again.',
@@ -35,6 +39,7 @@ function decommissionNode({ name, alive }: ClusterNode): Promise<void> {
 
 export function NodePanel({ status }: { status: Status }) {
   const [role, setRole] = useState('all');
+  const cells = useQuery(queryCells(), 5 * SECOND).data ?? [];
   const selectNodes = (filter: string) => status.nodes.filter((node) => filter === 'all' || node.role === filter);
   const columns: Column<ClusterNode>[] = [
     { title: 'Node', width: '1fr', render: (node) => <strong>{node.name}</strong> },
@@ -60,7 +65,7 @@ export function NodePanel({ status }: { status: Status }) {
     columns.push({ title: '', width: '180px', isRightAligned: true, render: (node) => <NodeActions node={node} /> });
   const formatFilter = (filter: string) => (
     <>
-      {formatIdentifier(filter)} <small>{selectNodes(filter).length}</small>
+      {formatIdentifier(filter)} <small>{(filter === CELL_FILTER ? cells : selectNodes(filter)).length}</small>
     </>
   );
   return (
@@ -69,19 +74,23 @@ export function NodePanel({ status }: { status: Status }) {
       toolbar={
         <SegmentedControl
           label="Role"
-          options={ROLE_FILTERS}
+          options={cells.length > 0 ? [...ROLE_FILTERS, CELL_FILTER] : ROLE_FILTERS}
           formatOption={formatFilter}
           value={role}
           onChange={setRole}
         />
       }
     >
-      <Table
-        columns={columns}
-        items={sortNodes(selectNodes(role))}
-        getKey={(node) => node.name}
-        emptyTitle="No nodes"
-      />
+      {role === CELL_FILTER ? (
+        <CellTable cells={cells} />
+      ) : (
+        <Table
+          columns={columns}
+          items={sortNodes(selectNodes(role))}
+          getKey={(node) => node.name}
+          emptyTitle="No nodes"
+        />
+      )}
     </Panel>
   );
 }

@@ -2,15 +2,17 @@ import type { CameraCounts } from '../api/types';
 import { formatCount } from '../lib/format';
 import { Statistic } from '../ui/indicators';
 
-export function CameraStatistics({ counts: { total, recording, analyzable, analyzed } }: { counts: CameraCounts }) {
+export function CameraStatistics({ counts }: { counts: CameraCounts }) {
+  const { total, recording, analyzable, analyzed, unreachable = 0 } = counts;
   return (
     <>
       <Statistic
         label="Not recording"
-        value={formatCount(total - recording)}
-        severity={recording < total ? 'danger' : undefined}
+        value={formatCount(total - recording - unreachable)}
+        severity={recording + unreachable < total ? 'danger' : undefined}
       >
         {formatCount(recording)} of {formatCount(total)} cameras are recording
+        {unreachable > 0 && `, ${formatCount(unreachable)} unknown`}
       </Statistic>
       <Statistic
         label="Not analyzed"

@@ -12,6 +12,9 @@ import { pollQuery } from './polling';
 
 const MAX_AGE_MS = 5 * MINUTE;
 const CHECK_INTERVAL_MS = 5 * SECOND;
+const MAX_SITE_REQUEST_COUNT = 16;
+
+type SiteEtags = Map<string, string>;
 
 /** Ordered by site and name, including removed cameras that still have video. Undefined until loaded. */
 export const cameraDirectory = signal<Camera[] | undefined>(undefined);
@@ -45,17 +48,36 @@ export function storeCamera(camera: Camera): void {
   setDirectory([...(cameraDirectory.value ?? []).filter(({ id }) => id !== camera.id), camera]);
 }
 
-/** Loads the directory when it is older than MAX_AGE_MS, or when the coverage reports a change of any camera. */
+/** Returns the sites to load again, or undefined if one request for all cameras is better. */
+function listChangedSites(loadedEtags: SiteEtags, etags: SiteEtags): string[] | undefined {
+  const sites = [...new Set([...loadedEtags.keys(), ...etags.keys()])];
+  const changed = sites.filter((site) => loadedEtags.get(site) !== etags.get(site));
+  // No filter selects the cameras without a site.
+  return changed.length > MAX_SITE_REQUEST_COUNT || changed.includes('') ? undefined : changed;
+}
+
+async function loadSites(sites: string[], signal: AbortSignal): Promise<void> {
+  const loaded = (await Promise.all(sites.map((site) => queryCameras(site).load(signal)))).flat();
+  const others = (cameraDirectory.value ?? []).filter((camera) => !sites.includes(camera.site));
+  setDirectory([...new Map([...others, ...loaded].map((camera) => [camera.id, camera])).values()]);
+}
+
+/** Loads the directory when it is older than MAX_AGE_MS, and the sites for which the coverage reports a change. */
 export async function pollDirectory(signal: AbortSignal): Promise<void> {
   let loadTime = -Infinity;
-  let loadedEtags: string | undefined;
+  let loadedEtags: SiteEtags = new Map();
   async function loadIfOutdated() {
     // The tags are read first, so that a change during the load causes another one.
     const { sites } = coverage.value.data ?? (await queryCoverage().load(signal));
-    const etags = sites.map((site) => site.cameras_etag).join();
-    if (etags === loadedEtags && performance.now() - loadTime < MAX_AGE_MS) return;
-    setDirectory(await queryCameras().load(signal));
-    [loadTime, loadedEtags] = [performance.now(), etags];
+    const etags = new Map(sites.map((site) => [site.site, site.cameras_etag]));
+    const changedSites = performance.now() - loadTime < MAX_AGE_MS ? listChangedSites(loadedEtags, etags) : undefined;
+    if (!changedSites) {
+      setDirectory(await queryCameras().load(signal));
+      loadTime = performance.now();
+    } else if (changedSites.length > 0) {
+      await loadSites(changedSites, signal);
+    }
+    loadedEtags = etags;
   }
   await pollQuery(loadIfOutdated, CHECK_INTERVAL_MS, ({ error }) => (directoryError.value = error), signal);
 }

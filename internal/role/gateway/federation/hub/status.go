@@ -106,8 +106,9 @@ func (l *link) listProblems(peers map[string]peerReport) (problems []api.Health)
 	}
 	cell := l.describe(peers)
 	if cell.State == api.CellUnreachable && time.Since(l.startedAt) > contactTimeout {
-		addProblem("cell_unreachable", "no gateway of the hub reaches cell %s (%s). Unless it has failed, it records and "+
-			"alerts by itself, and its events follow: check its link and its gateways", l.name, cmp.Or(cell.Message, "no reply"))
+		addProblem("cell_unreachable", "no gateway of the hub reaches cell %s. Unless it has failed, it records and "+
+			"alerts by itself, and its events follow: check its link and its gateways. Last error: %s", l.name,
+			cmp.Or(cell.Message, "no reply"))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
