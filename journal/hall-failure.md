@@ -1,0 +1,65 @@
+# The failure of a hall
+
+## Problem
+
+With 6,000 cameras on 160 machines, a hall of 50 lost power together with the control leader. Its cameras had their first frame after 3.0 s at the median, but their first acknowledgement after 12.4 s, and
+the last after 36.7 s. The limit is about 4 s. One idle host with 3,000 cameras of a low bitrate showed 4 s ([the run](time-at-6000-cameras.md)).
+
+## The trace
+
+I logged each step of each takeover in bb87e2b, and added one condition at a time. The first five rows have six machines with 210 to 240 cameras of 4 Mbit/s, except where stated. Each is one run, in seconds
+after the failure at the median camera, on a host that had other work.
+
+| condition | owner knows | epoch open | sealed | first segment | encoded | acknowledged; last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Silent machines and nothing else | 2.6 | 2.7 | 2.8 | 3.6 | 3.6 | 3.9; 4.3 |
+| Every fsync takes 200 ms | 2.9 | 3.1 | **5.1** | 4.4 | 4.5 | 6.4; 8.4 |
+| All share 8 CPUs, which saturate | 2.6 | 2.7 | 2.9 | 3.8 | **4.9** | 5.0; 8.5 |
+| 42 machines at a low bitrate; control nodes have 0.3 cores | **3.7** | **4.5** | **5.5** | 4.9 | 4.9 | 5.7; 6.2 |
+| 0.8 cores a machine, fsyncs of 150 ms, control nodes with 0.15 cores | 2.6 | 2.7 | 3.1 | 3.9 | **6.0** | 6.5; 10.2 |
+
+**Silence is not the cause.** I had suspected it, and 12.4 s is temptingly the 2.4 s of the death plus a timeout of 10 s. But no step of a takeover waits for a silent node. The timeouts in the logs are
+pings and queries whose answers nobody needed. Link delay could not be emulated on this kernel; ten round trips of 2 ms would not matter.
+
+Three other causes each add seconds:
+
+1. **The leader's CPU.** `lab/controlload` with 150 emulated machines, a third of which fall silent with the leader, has the real run's size. With one core for control, bb87e2b has every seal after 4.0 and 4.5 s.
+   With 0.35 cores for each control node it needs **9.0 and 10.3 s**, and a third run did not finish in 30 s. A throttled leader commits at about the real run's pace, 20 times in 5 s. This is
+   the smallest set-up that shows a delay of that size in the median camera, and it has no video. I think that it is the main cause, but the real run has no trace that proves it.
+2. **The seal waited for a disk.** It copied the last segment to a second surviving member first, even if that had been acknowledged: a read and an fsync, behind a failover's load.
+3. **The successors' CPU.** 21 session setups are a core-second, and the backlog then went through the spool ([a shortage of CPU](cpu-shortage.md)). This is what made other halls' cameras late, and it alone reproduces that.
+
+The planner's second moves then added to all three ([a planner that settles](planner-settling.md)).
+
+## Changes
+
+| change | gain |
+| --- | --- |
+| The leader opens the successor's epoch in the commit of the move | Two serial rounds instead of three, and half of the calls. At 0.35 cores: 8.4 and 5.1 s, against 8.6 and 8.2 s without it. That is within the noise of two runs. |
+| A takeover does not wait for its own view | Up to 1 s after each call, when views are late |
+| A machine, or a domain, fails as a unit | Record nodes are down at 2.5 s with the capture nodes, instead of 5.5 s. The views change once instead of three times, and no new epoch has a dead member. |
+| The seal waits only for the copies of uncommitted segments | With fsyncs of 2 s, the simulation seals an idle camera within 0.5 s instead of after the fsync. |
+| A silent record node is avoided after 0.9 s, however slow the others are | It was up to 3 s. |
+| A recovery opens no write connection to a member that answers | One TLS handshake less for each old member |
+
+The leader's remaining work is about 1.5 core-seconds for 2,000 cameras, and its profile is flat. So **give the leader real cores**: its time is that work over what heartbeats leave.
+
+## Rejected
+
+- **Fencing while the epoch is being opened.** A restarted record node takes the newest epoch as unfenced, so a fence must follow the next epoch's commit.
+- **An epoch prepared for every camera at all times.** It doubles the open epochs that readers must ask about, and saves no more than the commit of the move does.
+- **Acknowledging before the seal is stored.** The first proposal wins, so another successor could still end the old epoch later.
+- **Writing live video first and importing a camera's backlog.** The backlog's frames stay as late, and each camera gets a gap, an import and two more commits. The fair queues already serve timely cameras first.
+- **Declaring a machine's record node dead with its capture node, unconditionally.** Its heartbeat has a period of 1 s, so a mere crash of the capture process would sometimes do that.
+
+## What failed
+
+Once takeovers no longer waited for the view, the emulated machines were slower than before: 10 and 11 s against 6 and 8 s. They took over again at each view that lacked their own seal. The product had a milder
+form, a second recovery of the sealed epoch. Both are fixed.
+
+## Open
+
+- **Times up to 1.6 s late in new sessions.** About 500 failovers on starved successors showed none, so a slow reader is not the cause. One run in which machines lost video for lack of CPU had 79.
+  A delay that is steady from PLAY on cannot be observed: an earlier session's clock offset would bound it, and a successor has none. Late simulators look the same.
+- **The spool's memory** is still 2.4 kB a segment. Its CPU during an outage is now constant: 2.5 µs for a camera-second after 72 hours, instead of 49 ms. Each acknowledgement of the drain still scans the backlog.
+  Constant memory needs pages of descriptions on disk, which every scan of `backlog.segments` must then know, and files of many segments.
