@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,9 +62,11 @@ type simulation struct {
 	isRestoreDue                   bool
 	// clusterClock is nil from a power cut until a leader has chosen the clock.
 	clusterClock *clock.Clock
-	wallSkew     time.Duration
-	writers      []*simulatedWriterState
-	mutation     mutation
+	// clockMutex guards the changes of clusterClock and wallSkew, which the stores' goroutines read.
+	clockMutex sync.Mutex
+	wallSkew   time.Duration
+	writers    []*simulatedWriterState
+	mutation   mutation
 	// hasBitrateBurst means that the cameras exceed their declared bitrate after the last fault. That fills the disks
 	// while no change of a node triggers an audit.
 	hasBitrateBurst bool
@@ -73,10 +76,18 @@ func (n *simulatedNode) isConnected() bool {
 	return n.store != nil && n.step >= n.partitionedUntil && n.leader != nil
 }
 
+func (s *simulation) setClocks(clusterClock *clock.Clock, wallSkew time.Duration) {
+	s.clockMutex.Lock()
+	defer s.clockMutex.Unlock()
+	s.clusterClock, s.wallSkew = clusterClock, wallSkew
+}
+
 func (n *simulatedNode) start() {
 	var err error
 	n.store, err = volume.Open(volume.Options{
 		Directories: []string{"/disk"}, QuotaBytes: n.quota, FS: n.disk, Now: func() clock.Time {
+			n.clockMutex.Lock()
+			defer n.clockMutex.Unlock()
 			if n.clusterClock == nil { // A node has only its wall clock until a leader has chosen the cluster's.
 				return getTrueTime().Add(n.wallSkew)
 			}
@@ -178,7 +189,8 @@ func (s *simulation) electLeader() {
 	}
 	s.commit()
 	monitor.publishClock()
-	s.clusterClock, s.electionStep = leaderClock, s.step
+	s.setClocks(leaderClock, s.wallSkew)
+	s.electionStep = s.step
 }
 
 func (s *simulation) commit() {

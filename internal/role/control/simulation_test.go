@@ -121,7 +121,7 @@ func (s *simulation) injectFault() {
 	}
 	switch s.random.IntN(11) {
 	case 0: // A time server is wrong.
-		s.wallSkew = []time.Duration{0, 0, 3 * time.Minute, time.Hour, 400 * time.Hour, -time.Hour}[s.random.IntN(6)]
+		s.setClocks(s.clusterClock, []time.Duration{0, 0, 3 * time.Minute, time.Hour, 400 * time.Hour, -time.Hour}[s.random.IntN(6)])
 	case 1: // The leader changes.
 		s.stopControl(s.step)
 	case 2:
@@ -131,7 +131,7 @@ func (s *simulation) injectFault() {
 			other.cutPower()
 		}
 		s.stopControl(s.step)
-		s.clusterClock = nil
+		s.setClocks(nil, s.wallSkew)
 		time.Sleep(time.Duration(s.random.IntN(200)) * time.Minute)
 	case 4: // A machine boots an old system image before its switch port is up.
 		n.cutPower()
