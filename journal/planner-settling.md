@@ -36,7 +36,8 @@ The slow machine's worst lag rose from 2.35 to 3.3 s, which is the price.
 
 - Testing only the late cameras of a failing node left 25 s of lag behind a slow uplink. Its queue is shared, so they become late one after another, and the last got its trial too late.
 - Requiring a receive delay to last for 2 s of the *trial* still emptied nodes: a second short stall met an old trial. It is now 2 s of uninterrupted lateness.
-- Excusing only failovers left second moves. Rebalancing had started 2 s after the failure, toward nodes whose takeovers were slow. Every move now has 10 s, and rebalancing waits 10 s after a death.
+- Excusing only failovers left second moves. Rebalancing had started 2 s after the failure, toward nodes whose takeovers were slow. Every move now has 10 s, and rebalancing waits until the takeovers are complete.
+  A fixed pause of 10 s was worse: it put the moves of `chaos.yaml` into the start of an outage of control, and a camera between its fence and its seal has no writer until control returns.
   A node loses the excuse when its older cameras are late too, or when it cannot reach a running record node.
 
 ## The state table

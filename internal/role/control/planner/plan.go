@@ -61,6 +61,7 @@ func Plan(state *State, reports map[string]Report, now time.Time) []Change {
 	state.now = now
 	state.assessNodes(reports)
 	state.replaceLostOwners()
+	state.pruneFailedOverCameras()
 	state.decideTrials()
 	state.testReceivingStandbys()
 	state.returnUntestedCameras()
@@ -102,6 +103,15 @@ func (s *State) replaceLostOwners() {
 	}
 }
 
+// pruneFailedOverCameras keeps those whose new owner has yet to seal the old epoch or store its backlog, for up to
+// recoveryDuration. Rebalancing waits for them, because they need the leader and the CPUs.
+func (s *State) pruneFailedOverCameras() {
+	s.failedOverCameras = slices.DeleteFunc(s.failedOverCameras, func(c *camera) bool {
+		return s.cameras[c.id] != c || !s.isRecovering(c) ||
+			c.move == nil && c.hasSoleWriter && c.owner.sessions[c].StorageWait <= cluster.MaxTimelyDelay
+	})
+}
+
 // failOver prefers the nodes that already have video. It returns false if no node has the capacity for c: overloading
 // the remaining nodes would lose their cameras too.
 func (s *State) failOver(c *camera, parameters search) bool {
@@ -117,7 +127,7 @@ func (s *State) failOver(c *camera, parameters search) bool {
 	}
 	s.moveCamera(c, successor, cluster.Move{Reason: cluster.MoveOwnerDead})
 	if c.move != nil {
-		s.failedOverAt = s.now
+		s.failedOverCameras = append(s.failedOverCameras, c)
 	}
 	successor.evacuationTrialCount++ // The session setup is still ahead, so the next camera prefers another node.
 	return true

@@ -36,8 +36,7 @@ func compareProjections(a, b *projection) int {
 // rebalanceNodes starts trials from the most to the least utilized nodes. A node that has been evacuated gets one
 // camera at a time, so that it shows its limit with the fewest late cameras.
 func (s *State) rebalanceNodes() {
-	// A failover needs the CPUs and the leader.
-	if s.now.Sub(s.rebalancedAt) < minTrialDuration || s.now.Sub(s.failedOverAt) < recoveryDuration {
+	if s.now.Sub(s.rebalancedAt) < minTrialDuration || len(s.failedOverCameras) > 0 {
 		return
 	}
 	s.rebalancedAt = s.now

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -134,4 +135,25 @@ func TestReturningCameraStaysWithAnOwnerThatRedialsLate(t *testing.T) {
 	}
 	s.runUntil(45)
 	assert.Zero(t, s.countMoves(faultTime))
+}
+
+func TestRebalancingWaitsForTheTakeoversOfAFailover(t *testing.T) {
+	state, reports := placeCameras(6, 120)
+	state.SetNode(cluster.Node{Name: "empty", Machine: "empty", Role: cluster.RoleCapture, State: cluster.NodeActive})
+	reports["empty"], reports["capture-0"] = reports["capture-1"], Report{Silence: time.Minute}
+	storeMoves := func(moves []Change, isSealed bool) {
+		for _, move := range moves {
+			camera := cluster.Camera{ID: move.Camera, Owner: move.Owner, Epochs: []cluster.Epoch{{Owner: "capture-0"}, {Owner: move.Owner}}}
+			if camera.Spec.BitrateMbps = 4; isSealed {
+				camera.Epochs[0].Seal = &cluster.Seal{}
+			}
+			state.SetCamera(&camera)
+		}
+	}
+	hasTrial := func(change Change) bool { return change.Candidate != "" }
+	moves := slices.DeleteFunc(Plan(state, reports, toTime(10)), func(change Change) bool { return change.Move == nil })
+	storeMoves(moves, false)
+	assert.False(t, slices.ContainsFunc(Plan(state, reports, toTime(11)), hasTrial))
+	storeMoves(moves, true)
+	assert.True(t, slices.ContainsFunc(Plan(state, reports, toTime(12)), hasTrial))
 }

@@ -21,10 +21,10 @@ type State struct {
 	unassigned  *node // owns the cameras that have no owner
 	cameras     map[string]*camera
 	sites       map[string]*site
-	// criticalCameras, trialCameras and untestedCameras may have stale entries, which their readers remove.
-	criticalCameras, trialCameras []*camera
-	untestedCameras               []*camera
-	changedCameras                []*camera
+	// criticalCameras, trialCameras, untestedCameras and failedOverCameras may have stale entries, which their readers remove.
+	criticalCameras, trialCameras      []*camera
+	untestedCameras, failedOverCameras []*camera
+	changedCameras                     []*camera
 
 	// waitLimit is the StorageWait above which a camera is late.
 	waitLimit   time.Duration
@@ -38,9 +38,8 @@ type State struct {
 	// overdueDomain is the failure domain with the most nodes whose heartbeats are overdue, or "".
 	overdueDomain string
 	// resumedAt is when a node last returned while all were dead. The others then get time to return too.
-	resumedAt time.Time
-	// failedOverAt is the latest move from a dead node.
-	failedOverAt, rebalancedAt time.Time
+	resumedAt    time.Time
+	rebalancedAt time.Time
 }
 
 // node is a capture node.
