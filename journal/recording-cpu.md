@@ -200,7 +200,8 @@ builds then agree within about 3%. Figures of different rows are not comparable.
 
 A third round of the first three rows saturated the shared disk and failed verification in every build. It had the same order: 7,202, 6,816, 5,573 and 5,066.
 
-Together, alternating with `bb87e2b` on an idle host with eight machines on 16 CPUs: 8,100 / 3,465; 7,805 / 3,115; 7,889 / 3,377. That is 0.43 times, and misses the target.
+Together, alternating with `bb87e2b` on an idle host with eight machines on 16 CPUs: 8,449 / 4,035; 9,715 / 3,229; 8,061 / 3,326. That is 0.39 times by the medians, and misses the target.
+An earlier series gave 8,100 / 3,465; 7,805 / 3,115; 7,889 / 3,377, when the launcher still gave some shared processes a record node's timer slack.
 The rows multiply to 0.48. With main streams alone, on two capture and four record nodes, cameras per core rose from 310 to 440. Bytes dominate there, and 3.5 times MediaMTX would need 1.3 ms
 for a camera-second, of which hashes, checksums, encryption and the copies in user space and the kernel already take 0.9.
 
@@ -242,6 +243,10 @@ One profile of three machines at `a064680`, in µs per camera-second. The proces
 
 No item that can go is above 5%. The limit's microbenchmarks have warm caches, whereas each of these steps runs a few times a tick, after an idle period. The next steps would be
 a codec without reflection (about 5%), a framed protocol for the positions of alerts (up to 5%), huge pages (4%) and commits at every fourth tick (3% by the profile).
+
+**The full `reconnect-storm.yaml`** still fails on one host of 32 cores. The worst lag was 5.7, 10.1 and 5.0 s, alternating with 14.5, 8.9 and 8.8 s at `bb87e2b`, and 5.8 s in a later run.
+That run averaged 23.3 cores: 10.2 of calibrated work, 5.1 in the simulator, the checker and its gateways, 4.1 in record nodes that write to tmpfs and serve the read-back, and 3.5 of other
+work in capture nodes. The late segments were waiting for storage, and the busiest machine's threads waited for a CPU with a mean of 6.9 cores. The storm's own seconds were not profiled.
 
 **Not measured:** the kernel's receive work for camera packets, which loopback charges to the sender. In the simulator's profile it was 280 µs with a write for each frame and
 2,120 µs with one for each packet, so without receive offload it could equal everything above.

@@ -14,8 +14,8 @@ a system call costs 0.2 µs. Sampled frames were read on a 4 ms tick, every time
 | Main streams | 4 or 8 |
 | Everything slower | Its period, rounded down |
 
-A 48.5 ms tick saved another 6 to 10% in prototypes, and was rejected because it adds up to 44 ms to an alert. This one adds 11 ms to the median and about 20 ms
-to the slowest.
+A 48.5 ms tick saved another 6 to 10% in prototypes, and was rejected because it adds up to 44 ms to an alert. This one adds 11 ms to the median and 24 ms
+to the 99th percentile, which uses up the 25 ms that were allowed.
 
 ## Camera sockets
 
