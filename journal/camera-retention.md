@@ -18,6 +18,9 @@ retention for the cluster's longer one needed no confirmation, and adopted that 
 `TestRandomChangesOfRetentionsNeverExpireVideoEarly` checks random histories of changes against a model. The deletion simulation, with its restores, clock steps and partitions, passes 150 seeds in which one
 camera's retention changes.
 
+**An omitted field** first meant the cluster's retention, as for most fields of a PUT. A tester, a model, showed that a script which predates the field then silently lengthened a legal limit, or got 409 forever.
+It now keeps the stored value, which the leader fills in.
+
 **A restore** from before a lengthening would expire that video once the cluster's retention is confirmed. Record nodes have each camera's retention with the revision of its change, and the later one wins.
 
 **Admission** adds the peak of each retention, which overstates the total only if the peaks come at different times. Disk space now reserves the largest failure domain also when the cluster has no

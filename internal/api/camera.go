@@ -20,7 +20,7 @@ type CameraSpec struct {
 	Zones        []Zone            `json:"zones" required:"false" doc:"Polygons of [x, y] in 0..1. An empty list is the whole frame."`
 	Detection    *DetectionOptions `json:"detection,omitempty"`
 	ZoneSettings []ZoneSettings    `json:"zone_settings,omitempty" doc:"Names and schedules, by zone index."`
-	Retention    string            `json:"retention,omitempty" doc:"How long the camera's video is kept, such as 90d. Default: the cluster's retention."`
+	Retention    *string           `json:"retention,omitempty" doc:"How long the camera's video is kept, such as 90d. An empty string is the cluster's retention, which is the default. When omitted, the stored value is kept."`
 	Confirm      bool              `json:"confirm,omitempty" writeOnly:"true" doc:"Accept the shorter retention that the 409 reply to the same request describes."`
 	// TLSFingerprint pins a self-signed certificate.
 	TLSFingerprint string `json:"tls_fingerprint,omitempty" doc:"Hex SHA-256 of an rtsps camera's certificate. Without it the certificate must be trusted by the system."`

@@ -70,7 +70,7 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 	rows := [][]any{
 		{"ID", camera.ID}, {"Name", camera.Name}, {"Site", camera.Site}, {"Priority", camera.Priority},
 		{"Main URL", camera.MainURL}, {"Sub URL", camera.SubURL}, {"Username", camera.Username},
-		{"Retention", cmp.Or(camera.Retention, "the cluster's")},
+		{"Retention", *cmp.Or(camera.Retention, new("the cluster's"))},
 		{"Bitrate", fmt.Sprintf("%g Mbit/s declared, %.2f measured", camera.BitrateMbps, camera.MeasuredMbps)},
 		{"State", joinNonEmpty(camera.State, camera.Cause, camera.Message)}, {"Since", camera.StateSince},
 		{"Owner", camera.Owner}, {"Standby", camera.Standby}, {"Last move", camera.LastMove.String()},

@@ -75,7 +75,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	setIfGiven(&spec.Name, c.Name)
 	setIfGiven(&spec.Site, c.Site)
 	setIfGiven(&spec.BitrateMbps, c.BitrateMbps)
-	setIfGiven(&spec.Retention, c.Retention)
+	spec.Retention = c.Retention
 	spec.Confirm = c.Confirm
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)

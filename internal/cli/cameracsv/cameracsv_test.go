@@ -192,12 +192,12 @@ func TestEveryImportableRowIsAnErrorAboveTheHeader(t *testing.T) {
 }
 
 func TestRetentionColumnTakesDaysAndKeepsTheStoredValueIfAbsent(t *testing.T) {
-	stored := api.Camera{ID: "a", CameraSpec: api.CameraSpec{MainURL: "rtsp://192.0.2.1/main", Retention: "30d"}}
+	stored := api.Camera{ID: "a", CameraSpec: api.CameraSpec{MainURL: "rtsp://192.0.2.1/main", Retention: new("30d")}}
 	for text, expected := range map[string]string{
 		"id;Retention\na;90 Days": "90d", "id,retention\na,36h": "36h", "id,name\na,Gate": "30d", "id,retention,name\na,,Gate": "",
 	} {
 		cameras, err := parseCameras(text, "utf-8", stored)
 		require.NoError(t, err, text)
-		require.Equal(t, expected, cameras[0].Retention, text)
+		require.Equal(t, &expected, cameras[0].Retention, text)
 	}
 }

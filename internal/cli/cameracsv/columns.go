@@ -3,6 +3,7 @@
 package cameracsv
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ var columns = []column{
 		}
 		return strconv.FormatBool(*c.IntraRefresh)
 	}},
-	{name: "retention", parse: parseRetention, format: func(c *fields) string { return c.Retention }},
+	{name: "retention", parse: parseRetention, format: func(c *fields) string { return *cmp.Or(c.Retention, new("")) }},
 	newNumberColumn("rotation", 0, 270, func(c *fields) *int { return &c.Rotation }),
 	{name: "ignore_regions", parse: parseIgnoreRegions, format: func(c *fields) string { return formatList(c.IgnoreRegions) }},
 	newTextColumn(onvifURLColumn, func(c *fields) *string { return &c.ONVIFURL }, "onvif", "onvifaddress"),
@@ -177,7 +178,9 @@ func parsePassword(camera *fields, text string) error {
 
 // parseRetention also takes "90 days". The gateway validates the result.
 func parseRetention(camera *fields, text string) error {
-	camera.Retention = daySuffix.ReplaceAllString(text, "d")
+	if text != "" || camera.Retention != nil {
+		camera.Retention = new(daySuffix.ReplaceAllString(text, "d"))
+	}
 	return nil
 }
 

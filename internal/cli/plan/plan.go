@@ -84,6 +84,11 @@ func (c *Command) computeResult() (result Result, err error) {
 			SubURL: "rtsp://camera/sub", Detector: cluster.DetectorInference, BitrateMbps: c.BitrateMbps[group%len(c.BitrateMbps)],
 			Retention: time.Duration(c.Retention[group%len(c.Retention)]),
 		}
+		capture := cluster.Node{Role: cluster.RoleCapture, Capacity: c.listMachineTypes()[1].Capacity}
+		if resource := placement.NewLoad().FindExhaustedResource(capture, &spec); resource != "" {
+			return result, fmt.Errorf("one camera of %g Mbit/s exceeds the %s of a capture machine: raise --network-mbps or "+
+				"--capture-cores", spec.BitrateMbps, resource)
+		}
 		demand = demand.Add(placement.GetTotalDemand(&spec), int64(cameraCount))
 		result.VideoBytes += float64(cameraCount) * spec.BitrateMbps * 1e6 / 8 * spec.Retention.Seconds()
 	}
@@ -152,6 +157,10 @@ func (c *Command) checkFlags() error {
 			return fmt.Errorf("%s has %d values and --cameras has %d: give one value, or one for each group of cameras", flag,
 				count, len(c.Cameras))
 		}
+	}
+	if len(c.Cameras) > 1 && len(c.Retention) == 1 && len(c.BitrateMbps) == 1 {
+		return fmt.Errorf("--cameras has %d groups with one retention and bitrate: write a number without a thousands "+
+			"separator, or give --retention or --bitrate-mbps a value for each group", len(c.Cameras))
 	}
 	if slices.Contains(c.Retention, 0) {
 		return fmt.Errorf("--retention 0 keeps whatever the disks hold, which needs no plan: give a duration such as 14d")

@@ -51,6 +51,8 @@ func TestInvalidPlanNamesItsFlag(t *testing.T) {
 		"--cameras 0 --retention 1d":                         "--cameras is 0",
 		"--cameras 40000,40000 --retention 1d":               "the sum of --cameras is 80000",
 		"--cameras 1,2,3 --retention 1d,2d":                  "--retention has 2 values",
+		"--cameras 5,700 --retention 14d":                    "thousands separator",
+		"--cameras 100 --retention 1d --network-mbps 1":      "exceeds the capture_network",
 		"--cameras 1 --retention 0":                          "give a duration",
 		"--cameras 1 --retention 1d --bitrate-mbps NaN":      "--bitrate-mbps is NaN",
 		"--cameras 50000 --retention 3000d --disk-size 10GB": "disk_space needs more than",

@@ -30,6 +30,8 @@ type CameraPut struct {
 	Spec cluster.CameraSpec `cbor:"Spec"`
 	// KeepPassword retains an existing camera's password instead of Spec.Password.
 	KeepPassword bool `cbor:"KeepPassword"`
+	// KeepRetention does the same for Spec.Retention, which the sender's view may not have yet.
+	KeepRetention bool `cbor:"KeepRetention,omitempty"`
 	// IsConfirmed accepts a Spec.Retention that can delete stored video sooner. Without it that fails with ErrConflict.
 	IsConfirmed bool `cbor:"IsConfirmed,omitempty"`
 	// Expected, if set, makes the put fail with ErrPreconditionFailed unless the camera has that declaration.

@@ -92,6 +92,9 @@ func (c *cameraService) admitCamera(put controlclient.CameraPut, total *admissio
 				maxBitrateMbps),
 		}
 	}
+	if stored := c.store.cameras[put.ID]; stored != nil && put.KeepRetention {
+		put.Spec.Retention = stored.Spec.Retention
+	}
 	proposed := *total
 	proposed.demand = proposed.demand.Add(placement.GetTotalDemand(&put.Spec), 1)
 	camera, notFound := c.store.copyCamera(put.ID)

@@ -227,7 +227,9 @@ func (s *cameraService) prepareCameraPut(call *request, input api.CameraInput, p
 		return controlclient.CameraPut{}, err
 	}
 	keepsPassword := input.Password == nil && spec.Password != "" && spec.Password == stored.Spec.Password
-	put := controlclient.CameraPut{ID: input.ID, Spec: spec, KeepPassword: keepsPassword, IsConfirmed: input.Confirm}
+	put := controlclient.CameraPut{
+		ID: input.ID, Spec: spec, KeepPassword: keepsPassword, KeepRetention: input.Retention == nil, IsConfirmed: input.Confirm,
+	}
 	if preconditions.isConditional() {
 		put.Expected = new(controlclient.GetDeclaration(&stored))
 	}

@@ -206,13 +206,16 @@ func TestCameraWithItsOwnRetentionExpiresAlone(t *testing.T) {
 	recorded, short := c.recordFor(2*time.Second), c.cameraIDs[0]
 	camera, err := c.API.GetCamera(t.Context(), short)
 	require.NoError(t, err)
-	camera.Retention = "3s"
+	camera.Retention = new("3s")
 	_, err = c.API.PutCamera(t.Context(), short, camera.CameraSpec)
 	require.ErrorContains(t, err, "repeat the request with confirm")
 	camera.Confirm = true
 	camera, err = c.API.PutCamera(t.Context(), short, camera.CameraSpec)
 	require.NoError(t, err)
-	require.Equal(t, "3s", camera.Retention)
+	camera.Retention, camera.Confirm = nil, false
+	camera, err = c.API.PutCamera(t.Context(), short, camera.CameraSpec)
+	require.NoError(t, err)
+	require.Equal(t, new("3s"), camera.Retention, "a client that omits the field keeps it")
 
 	c.waitUntil(func(t *assert.CollectT) { require.Equal(t, "expired", c.getGapCause(t, recorded[0])) })
 	c.verifySegments(slices.DeleteFunc(recorded, func(listed api.Segment) bool { return listed.Camera == short }))

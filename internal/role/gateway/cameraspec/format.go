@@ -21,7 +21,7 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 		ONVIFURL: spec.ONVIFURL, ONVIFSensor: spec.ONVIFSensor,
 	}
 	if spec.Retention != 0 {
-		public.Retention = cluster.Retention(spec.Retention).String()
+		public.Retention = new(cluster.Retention(spec.Retention).String())
 	}
 	for index, zone := range spec.Zones {
 		public.Zones[index] = api.Zone(zone)

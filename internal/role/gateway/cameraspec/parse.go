@@ -61,7 +61,9 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 			cluster.DetectorNone, cluster.DetectorSynthetic),
 		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint), IntraRefresh: input.IntraRefresh,
 	}
-	p.spec.Retention = p.parseRetention(input.Retention)
+	if p.spec.Retention = stored.Retention; input.Retention != nil {
+		p.spec.Retention = p.parseRetention(*input.Retention)
+	}
 	if p.hasPassword {
 		p.spec.Password = *input.Password
 	}
