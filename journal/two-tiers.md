@@ -48,8 +48,8 @@ decoding. Assuming keyframes instead would let one import of cameras with the co
 cluster is refused until a first camera has run on each node.
 
 A detect node times the model when it loads it. With the median of five runs and a whole picture reserved, a machine of four cores admitted 27 to 38 cameras a core, and still
-gave them 1.7 to 2.3 samples a second: the runs were slowed by the other nodes' start, and few zones are the whole picture. It now takes the lower quartile of nine, and
-reserves the reduced crop.
+gave them 1.7 to 2.3 samples a second: the runs were slowed by the other nodes' start. It now takes the lower quartile of nine, and admits 48 to 54, with no alert over 2 s.
+Reserving only the reduced crop of a congested node admitted 57 to 60, and 2 to 12 of about 230 alerts took over 3 s. The reduced crop is the margin, so it cannot also be the reservation.
 
 ## Wrong guesses
 

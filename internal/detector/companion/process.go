@@ -29,7 +29,7 @@ const (
 
 // ErrUnavailable means that the companion or a library that it needs is missing or refuses its
 // arguments. Starting it again gives the same result.
-var ErrUnavailable = errors.New(programName + " is unavailable")
+var ErrUnavailable = errors.New(programName + " cannot start")
 
 // Process is a running companion. It is not safe for concurrent use.
 type Process struct {

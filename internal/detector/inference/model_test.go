@@ -390,6 +390,12 @@ func TestTransposedYOLOv8OutputIsRefused(t *testing.T) {
 	require.Len(t, detectPerson(85, "person").Detections, 1)
 }
 
+func TestYOLOXOutputIsRefusedAsYOLOv5(t *testing.T) {
+	output := makeRows(cellCount, 85, map[int][]float32{5: {0.5, 0.5, 1, 1, 0.8, 0.9}})
+	model := (&fakeServer{outputs: []Tensor{output}}).start(t, Layout{Format: "yolov5"})
+	require.ErrorContains(t, model.Detect(t.Context(), []detector.Input{makeRedInput()})[0].Err, "offsets from grid cells")
+}
+
 // A firewall that has lost its state drops the packets of every established connection.
 func TestTimeoutClosesEveryIdleConnectionToTheServer(t *testing.T) {
 	const connectionCount = 4

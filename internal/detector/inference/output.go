@@ -91,8 +91,16 @@ func decodeScoredRows(in decoderInput, makeBox func(rowIndex int, row []float32)
 	return objects, nil
 }
 
+// hasGridOffsets reports whether the last row's center is near zero. In input pixels it is near the right edge.
+func (in decoderInput) hasGridOffsets(output Tensor) bool {
+	return len(output.Values) > 0 && output.Values[len(output.Values)-output.Shape[2]] <= float32(in.inputSize.X)/2
+}
+
 // decodeYOLOv5 reads boxes of a center and a size in input pixels.
 func decodeYOLOv5(in decoderInput) ([]object, error) {
+	if output, err := in.getRows(6); err == nil && output.Shape[1] == CountGridCells(in.inputSize) && in.hasGridOffsets(output) {
+		return nil, in.newLayoutError("its boxes are offsets from grid cells, as with yolox")
+	}
 	return decodeScoredRows(in, func(_ int, row []float32) detector.Box {
 		return makeCenteredBox(row[0], row[1], row[2], row[3])
 	})
@@ -104,8 +112,7 @@ func decodeYOLOX(in decoderInput) ([]object, error) {
 	if cellCount := CountGridCells(in.inputSize); err != nil || output.Shape[1] != cellCount || cellCount == 0 {
 		return nil, in.newLayoutError(fmt.Sprintf("expected [%d,%d,C]", in.pictureCount, cellCount))
 	}
-	// In an export with decode_in_inference, the last row's center is near the right edge and not near zero.
-	if output.Values[len(output.Values)-output.Shape[2]] > float32(in.inputSize.X)/2 {
+	if !in.hasGridOffsets(output) { // an export with decode_in_inference
 		if classCount := output.Shape[2] - 4; classCount == cmp.Or(in.labelCount, len(cocoLabels)) || classCount == in.configuredLabelCount {
 			return nil, in.newLayoutError(fmt.Sprintf("%d classes leave no objectness, as in a transposed YOLOv8 export", classCount))
 		}

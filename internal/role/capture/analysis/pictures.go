@@ -24,6 +24,8 @@ const (
 	quietDelay = detector.GuaranteedInterval - detector.SlotDuration/2
 	// settledCount pictures without a change need the model. The others have its result for those.
 	settledCount = 3
+	// maxRefreshDuration bounds a cycle of intra refresh.
+	maxRefreshDuration = 10 * time.Second
 )
 
 // pictureSink is the detector.Sink of a lane whose method needs decoded pictures.
@@ -41,6 +43,7 @@ type pictureSink struct {
 	activeAt       clock.Time // the last picture with a change or an object within reach
 	unchangedCount int        // pictures since the last change that needed the model
 	hasPicture     bool
+	firstPictureAt clock.Time
 }
 
 // configure runs under s.mutex. New zones accept the camera's current view, and any other change its direction.
@@ -67,6 +70,18 @@ func (s *pictureSink) isWithinReach(regions []image.Rectangle, size image.Point)
 	})
 }
 
+// checkBlindness runs under s.mutex. The pictures of a first intra refresh cycle are incomplete, so they must not become
+// the reference view.
+func (s *pictureSink) checkBlindness(captureTime clock.Time, picture detector.Picture) cluster.BlindCause {
+	if !s.hasPicture {
+		s.firstPictureAt = captureTime
+	}
+	if refresh := s.spec.IntraRefresh; refresh != nil && *refresh && captureTime.Sub(s.firstPictureAt).Abs() < maxRefreshDuration {
+		return ""
+	}
+	return s.blindness.ObservePicture(captureTime, picture)
+}
+
 // HasChanged implements detector.Sink.
 func (s *pictureSink) HasChanged(picture detector.Picture) bool {
 	s.mutex.Lock()
@@ -80,7 +95,7 @@ func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isG
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	picture = picture.RotateInto(&s.uprightData, s.spec.Detection.Rotation.Invert())
-	blindCause, regions := s.blindness.ObservePicture(captureTime, picture), s.changes.ObservePicture(picture)
+	blindCause, regions := s.checkBlindness(captureTime, picture), s.changes.ObservePicture(picture)
 	background := s.background
 	var detections []detector.Detection
 	switch s.spec.Detector {

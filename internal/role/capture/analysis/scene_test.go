@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"image"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -198,4 +199,17 @@ func TestSavedSceneExpires(t *testing.T) {
 	require.NoError(t, saved.save(start.Add(2*sceneCopyRetention)))
 	require.NoError(t, loaded.load(path))
 	require.Empty(t, loaded.scenes)
+}
+
+func TestFirstRefreshCycleIsNotTheReferenceView(t *testing.T) {
+	sink, random := pictureSink{spec: cluster.CameraSpec{IntraRefresh: new(true)}}, rand.New(rand.NewPCG(1, 2))
+	for second := range 40 {
+		view := mediatest.Scene{NoiseAmplitude: 6}
+		if second < 2 {
+			view.Seed = 1
+		}
+		require.Empty(t, sink.checkBlindness(mediatest.Origin.Add(time.Duration(second)*time.Second), view.Render(random)))
+		sink.hasPicture = true
+	}
+	require.NotEmpty(t, sink.blindness.GetView().Edges)
 }

@@ -54,7 +54,7 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 	}
 	if status.SamplingFPS < cluster.MaxSamplingFPS {
 		addProblem(kindDetectionOverload, "",
-			fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
+			fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes, or see `faircam model show` if they lack a model", status.SamplingFPS))
 	}
 	return problems
 }
