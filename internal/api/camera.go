@@ -128,7 +128,8 @@ type CameraResult struct {
 	ID      string `json:"id"`
 	Outcome string `json:"outcome" enum:"created,updated,unchanged,failed"`
 	// Problem is what PUT /cameras/{id} would have replied. It is set when Outcome is failed.
-	Problem *Problem `json:"problem,omitempty"`
+	Problem  *Problem `json:"problem,omitempty"`
+	Warnings []string `json:"warnings,omitempty" doc:"What the camera's ONVIF device has shown, such as no substream."`
 	// NotApplied is true if an atomic batch has changed nothing, so that Outcome is that of a dry run.
 	NotApplied bool `json:"not_applied,omitempty" doc:"True if an atomic batch changed nothing; outcome is then that of a dry run."`
 }

@@ -38,6 +38,7 @@ type importResult struct {
 	Updated   int                    `json:"updated"`
 	Unchanged int                    `json:"unchanged"`
 	Errors    []*cameracsv.CellError `json:"errors"`
+	Warnings  []*cameracsv.CellError `json:"warnings,omitempty"`
 }
 
 type batchFunction func(context.Context, []api.CameraInput) ([]api.CameraResult, error)
@@ -113,8 +114,12 @@ func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, 
 	}
 	results, err := submit(ctx, cameras)
 	counts := map[string]int{}
+	r.Warnings = nil
 	for index, result := range results {
 		counts[result.Outcome]++
+		for _, warning := range result.Warnings {
+			r.Warnings = append(r.Warnings, &cameracsv.CellError{Row: entries[index].Row, Message: warning})
+		}
 		r.Applied = r.Applied && !result.NotApplied
 		if result.Problem == nil {
 			accepted = append(accepted, entries[index])
@@ -142,6 +147,9 @@ func locateProblem(table *cameracsv.Table, row int, problem *api.Problem) (cellE
 
 func (r *importResult) printSummary(s *Session) error {
 	slices.SortStableFunc(r.Errors, func(a, b *cameracsv.CellError) int { return cmp.Or(a.Row-b.Row, a.Column-b.Column) })
+	for _, warning := range r.Warnings {
+		printNote("Warning: %v", warning)
+	}
 	for _, cellError := range r.Errors[:min(len(r.Errors), maxPrintedErrors)] {
 		printNote("%v", cellError)
 	}

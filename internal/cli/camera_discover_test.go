@@ -42,6 +42,11 @@ func TestCamerasAreRecordedFromAnAddressAndAPassword(t *testing.T) {
 	require.EqualValues(t, 1, device.GetStatus().AuthenticationFailures)
 	require.Contains(t, withPassword.Run("camera", "import", "list.csv", "--password-stdin"), "2 created")
 
+	admin.WriteFile("short.csv", "id,onvif_url,username,password\nshort,"+address+",root,hunter2\n")
+	_, notes, err = admin.Try("camera", "import", "short.csv", "--dry-run", "--allow-shared-urls")
+	require.NoError(t, err, notes)
+	require.Regexp(t, "Warning: row 2.*first of the device's 3 sensors", notes)
+
 	var cameras []api.Camera
 	clitest.WaitUntil(t, "every camera is recorded", func() bool {
 		cameras = clitest.RunJSON[[]api.Camera](admin, "camera", "list")

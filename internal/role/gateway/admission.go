@@ -143,7 +143,7 @@ func (s *cameraService) putOwnCameras(call *request, input *putCamerasInput,
 			puts = append(puts, put)
 		}
 	}
-	puts = s.readStreamsOfBatch(call, puts, func(id string, err error) { results[firstIndexes[id]].Problem = convertError(err) })
+	puts, warnings := s.readStreamsOfBatch(call, puts, func(id string, err error) { results[firstIndexes[id]].Problem = convertError(err) })
 	changes := convertSlice(puts, func(put controlclient.CameraPut) string {
 		stored, _ := s.control.GetCamera(put.ID)
 		return cameraspec.DescribeChange(stored.Spec, put.Spec)
@@ -166,7 +166,7 @@ func (s *cameraService) putOwnCameras(call *request, input *putCamerasInput,
 		}
 	}
 	for index := range results {
-		results[index].NotApplied = isDryRun && !input.DryRun
+		results[index].NotApplied, results[index].Warnings = isDryRun && !input.DryRun, warnings[results[index].ID]
 	}
 	call.auditDetail = summarizeBatch(results, isDryRun)
 	if err != nil {

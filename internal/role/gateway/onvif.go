@@ -101,16 +101,17 @@ func (s *cameraService) readStreams(call *request, spec *cluster.CameraSpec) (wa
 	return applyDevice(spec, deviceResult{device, err})
 }
 
-// readStreamsOfBatch is readStreams for many cameras at once. It returns puts without those that it has passed to fail.
+// readStreamsOfBatch is readStreams for many cameras at once. It returns puts without those that it has passed to fail, and
+// the warnings by camera ID.
 func (s *cameraService) readStreamsOfBatch(call *request, puts []controlclient.CameraPut,
-	fail func(id string, err error)) []controlclient.CameraPut {
+	fail func(id string, err error)) ([]controlclient.CameraPut, map[string][]string) {
 	var requests []captureapi.DeviceRequest
 	for index := range puts {
 		if spec := &puts[index].Spec; spec.MainURL == "" {
 			requests = append(requests, newDeviceRequest(spec))
 		}
 	}
-	results := s.readDevices(call, "", requests)
+	results, warnings := s.readDevices(call, "", requests), map[string][]string{}
 	for index := range puts {
 		if spec := &puts[index].Spec; spec.MainURL == "" {
 			result, isRead := results[newDeviceRequest(spec)]
@@ -118,12 +119,13 @@ func (s *cameraService) readStreamsOfBatch(call *request, puts []controlclient.C
 				result.err = newFieldProblem("onvif_url", spec.ONVIFURL,
 					fmt.Sprintf("one request reads at most %d devices: split the list", api.MaxDeviceCount))
 			}
-			if _, err := applyDevice(spec, result); err != nil {
+			var err error
+			if warnings[puts[index].ID], err = applyDevice(spec, result); err != nil {
 				fail(puts[index].ID, err)
 			}
 		}
 	}
-	return slices.DeleteFunc(puts, func(put controlclient.CameraPut) bool { return put.Spec.MainURL == "" })
+	return slices.DeleteFunc(puts, func(put controlclient.CameraPut) bool { return put.Spec.MainURL == "" }), warnings
 }
 
 type discoverInput struct{ Body api.DiscoveryRequest }
