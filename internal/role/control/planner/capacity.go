@@ -23,7 +23,7 @@ const (
 type cpuCapacity struct {
 	meanCPUWait time.Duration
 	measuredAt  time.Time
-	// slowdown is the node's wait for a CPU over the median node's, from 1 to maxSlowdown. It is zero until measured.
+	// slowdown is the node's wait for a CPU over slowCPUFactor times the median node's, from 1 to maxSlowdown. It is zero until measured.
 	slowdown      float64
 	lacksSpareCPU bool
 	// shortSince is when the node last shed at most shortageShedFraction.
@@ -42,14 +42,15 @@ func (s *State) measureCapacities() {
 		}
 	}
 	median := computePeerMedian(reporting, func(n *node) time.Duration { return n.meanCPUWait })
+	// Smaller differences are noise, and would spread a failover unevenly over equal machines.
+	slowWait := max(cpupressure.MinContendedWait, time.Duration(slowCPUFactor*float64(median)))
 	for _, n := range reporting {
-		n.slowdown = min(max(float64(n.meanCPUWait)/float64(max(median, cpupressure.MinContendedWait)), 1), maxSlowdown)
+		n.slowdown = min(max(float64(n.meanCPUWait)/float64(slowWait), 1), maxSlowdown)
 		wait := n.meanCPUWait
 		if n.isLimited { // It is refilled up to its capacity, which the mean would show too late.
 			wait = max(wait, n.report.Capture.CPUWait)
 		}
-		n.lacksSpareCPU = n.report.Capture.ShedFraction > 0 ||
-			wait > max(cpupressure.MinContendedWait, time.Duration(slowCPUFactor*float64(median)))
+		n.lacksSpareCPU = n.report.Capture.ShedFraction > 0 || wait > slowWait
 	}
 }
 
