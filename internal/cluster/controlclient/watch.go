@@ -53,14 +53,14 @@ func (c *Client) SyncView(ctx context.Context) error {
 }
 
 // receiveUpdates runs one watch and keeps knownRevision at the revision from which the next resumes.
-func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64) error {
+func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevision *int64, referenced referencedNodes) error {
 	var cameras []*cluster.Camera
 	var documents []Document
 	generation := c.getGeneration()
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: generation,
 		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
-		ReferencedNodes: c.listReferencedNodes(),
+		ReferencedNodes: slices.Collect(maps.Keys(referenced)),
 	},
 		func(update ViewUpdate) error {
 			if c.getGeneration().Number != generation.Number { // A follower of the former one may still serve.
@@ -81,6 +81,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 					return err
 				}
 				c.applyUpdate(&update, true)
+				referenced.addCameras(update.Cameras)
 				*knownRevision = update.Revision
 			}
 			return nil
@@ -93,18 +94,28 @@ func internNames(decoded []*cluster.Camera) {
 	}
 }
 
-// listReferencedNodes returns WatchRequest.ReferencedNodes.
-func (c *Client) listReferencedNodes() []string {
+// referencedNodes is the set of WatchRequest.ReferencedNodes, or nil for a role that sends none. It follows the updates,
+// because a scan of a long history at each attempt to watch would delay the heartbeats during an election.
+type referencedNodes map[string]struct{}
+
+func (c *Client) findReferencedNodes() referencedNodes {
 	if c.role != cluster.RoleRecord {
 		return nil
 	}
-	names := map[string]struct{}{}
-	for _, camera := range c.view.buildSnapshot().Cameras {
+	referenced := referencedNodes{}
+	referenced.addCameras(c.view.buildSnapshot().Cameras)
+	return referenced
+}
+
+func (r referencedNodes) addCameras(cameras []*cluster.Camera) {
+	if r == nil {
+		return
+	}
+	for _, camera := range cameras {
 		for name := range camera.ListReferencedNodes() {
-			names[name] = struct{}{}
+			r[name] = struct{}{}
 		}
 	}
-	return slices.Collect(maps.Keys(names))
 }
 
 // completeCameras adds the retained epochs and holds of the view to the cameras of update.

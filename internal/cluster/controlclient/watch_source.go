@@ -30,7 +30,7 @@ type runningWatch struct {
 }
 
 func (c *Client) watchView(lifetime context.Context) {
-	knownRevision, mayUseFollower := c.GetRevision(), true
+	knownRevision, referenced, mayUseFollower := c.GetRevision(), c.findReferencedNodes(), true
 	for lifetime.Err() == nil {
 		current, reply := c.router.current.Load(), c.lastReply.Load()
 		if reply.route != current || !c.env.Clock.IsSynchronized() {
@@ -45,7 +45,7 @@ func (c *Client) watchView(lifetime context.Context) {
 		watch, isOnFollower, isMoving := &runningWatch{address: address, cancel: cancel}, mayUseFollower, make(chan bool, 1)
 		c.watch.Store(watch)
 		go func() { isMoving <- c.superviseWatch(ctx, watch, isOnFollower) }()
-		err := c.receiveUpdates(ctx, address, &knownRevision)
+		err := c.receiveUpdates(ctx, address, &knownRevision, referenced)
 		c.env.Logger.Debug("control watch ended", "error", err)
 		if !isOnFollower {
 			concurrency.Sleep(ctx, retryDelay)
