@@ -38,7 +38,8 @@ Afterwards the witness had 8.9 MB of events and 8 kB of volumes, beside 646 MB o
 **A cut between the rooms** was my wrong guess: I expected it to look like the loss of one. In three network namespaces, with both rooms still reaching the witness, followers
 relayed the heartbeats, no node was down, and every epoch went on needing a copy in each room. All 8 cameras spooled for the whole cut, with the leader in a room or on the witness.
 Nothing was lost in 25 s, and a cut beyond the spool's quota would have lost every camera. `hasCutBetweenDomains` now gives such writers the allowance of a stalled domain. In a cut of
-80 s the worst lag was 3.3 s, sampled each second, and 1.2 s from the fifth second on. Both gateways acknowledged alerts.
+80 s the worst lag was 3.3 s, sampled each second, and 1.2 s from the fifth second on. Both gateways acknowledged alerts. After a cut of 36 s, its video had a copy in the other room about two
+minutes after the heal, since the allowance and repair's idle round take a minute each.
 
 **Not done.** The witness's control node can become the leader, over the slowest link. No run had a delayed link to it.
 During a cut between the rooms, a gateway calls the other room's cameras `not_recording`, because it cannot ask their owners.
