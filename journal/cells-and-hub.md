@@ -84,6 +84,12 @@ The limit is two hops on loopback and one write to two record nodes, about 0.5 m
 Gateways mostly wait; their CPU time follows the heartbeats. A backlog waits for `--cell-backlog-rate`, and the last 20 s or so are the phase in which the other 40 cells stay cut.
 The slowest alerts at a start wait for their link's handshake. No alert was missing at the feed or the webhook.
 
+With the default backlog of 25,000 alerts, which stands for 72 hours, and 300 cells, the others' alerts took at most 2.6 ms in the first 10 s of the drain. It ended after 168 s,
+and the feed and the webhook had all 36,084 alerts.
+
+**25 real cells** (`up --cells 25 --control 1 --machines 2 --simulate 2`, the same 8 CPUs, one run) started in 16 s. From a cell's feed to the hub's, 230 alerts took 1.2 to 1.3 ms at the median
+and at most 7.3 ms, before, during and after 31 s in which the gateways of 10 other cells were paused. The hub then had all 452 alerts. That is 50 cameras: no run has had real cells under load.
+
 **Replays of updates.** At first each cell's export replayed every event since its checkpoint. After a start at 300 cells, each record node used 0.25 cores for 12 s, for
 only 20 s of history, and a heal after three days would have decoded the whole metro's log for each cell. Stores now skip other events in the index, an hour at a time:
 0.07 cores at 1,250 cells. A separate stored outbox with a time as its checkpoint was rejected, because it misses an update that is stored late.
