@@ -22,3 +22,6 @@ the session's age now means that the clock may be slow. Three things follow:
 
 With a drain after 4 s of a clock that is 20% slow and sends reports, all four moved cameras lost 6 frames before, and none afterwards (one run each).
 The first two seconds of a session are still dated early.
+
+**Cost.** A session without reports whose queue grows from its start looks the same, and is dated late sooner, within its time error. `joins.yaml`, seeds 1 and 2, had 6 and 11 such
+segments before and 2 and 13 afterwards. Of the first three in each run, the worst was 1.5 s late before and 3.3 s afterwards.
