@@ -68,7 +68,8 @@ crops keep 5 samples/s while a camera with a train falls to its guaranteed sampl
 
 A model with a fixed input size, and a detect node of `bb87e2b`, still get whole pictures: the reply says which a node takes.
 
-## An open false alert
+## A person and a lamp post
 
 At 24.4 s of `campus.mp4` a person passes behind a lamp post. In that one sample the model returns person, sign and post as a single box of twice the height, with a score
-of 0.65, and the post's base is in the zone. `TestScore` fails on it in its empty scene. Untried: requiring a second sighting when a box reaches far beyond the changed cells.
+of 0.65, and the post's base is in the zone. That gave six false alerts in `TestScore`. A doubtful box that suddenly grows that much now needs a second result, which
+leaves the missed entries unchanged.

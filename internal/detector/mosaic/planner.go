@@ -37,6 +37,8 @@ const (
 	CongestedShare = 0.6
 	// More than maxPendingCount changes count as one of the whole picture.
 	maxPendingCount = 32
+	// A known object whose height grows by maxGrowthFactor in one result is examined again.
+	maxGrowthFactor = 1.75
 	// A change of more than maxLocalShare of the picture, as by a shaking camera, says nothing about one object.
 	maxLocalShare = 0.25
 )
@@ -243,7 +245,11 @@ func (p *Planner) markUnconfirmed(captureTime clock.Time, detections []detector.
 			return earlier.Confidence >= certainConfidence && earlier.Box.ComputeOverlap(found.Box) > minReplacedOverlap
 		})
 		isInChange := slices.ContainsFunc(p.pending, func(next pendingChange) bool { return !next.isRecheck && next.bounds.Overlaps(bounds) })
-		if found.Confidence >= certainConfidence && found.Confidence < unambiguousConfidence && !isKnown && !isInChange {
+		// The model can join a person and the post that they pass, whose base then counts as their feet.
+		hasGrown := isKnown && !slices.ContainsFunc(p.detections, func(earlier detector.Detection) bool {
+			return earlier.Box.ComputeOverlap(found.Box) > minReplacedOverlap && found.Box[3] < maxGrowthFactor*earlier.Box[3]
+		})
+		if found.Confidence >= certainConfidence && found.Confidence < unambiguousConfidence && (hasGrown || !isKnown && !isInChange) {
 			detections[index].IsUnconfirmed = true
 			rechecks = append(rechecks, pendingChange{bounds, captureTime, maxResultCount - 1, true})
 		}

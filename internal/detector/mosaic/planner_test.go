@@ -198,6 +198,17 @@ func TestDoubtfulObjectWithoutAChangeNeedsASecondResult(t *testing.T) {
 	require.True(t, c.IsCurrent(c.captureTime))
 }
 
+func TestDoubtfulObjectThatDoublesInHeightNeedsASecondResult(t *testing.T) {
+	c, person, joined := startCamera(), image.Rect(300, 200, 320, 250), image.Rect(300, 200, 320, 300)
+	c.analyzeScene(makeScene(person))
+	for _, isFirst := range []bool{true, false} {
+		planned, picture := c.planScene(makeScene(joined))
+		detections := findObjects(planned, []image.Rectangle{joined}, picture.Size)
+		detections[0].Confidence = 0.6
+		require.Equal(t, isFirst, c.ApplyResult(c.captureTime, planned, detections)[0].IsUnconfirmed)
+	}
+}
+
 func TestPersonWhoHasLeftIsNotAmplified(t *testing.T) {
 	occupied, faint := makeScene(stander).Render(nil), image.Rect(130, 200, 140, 260)
 	background := Background{pictures: [3]detector.Picture{occupied, occupied, occupied}}
