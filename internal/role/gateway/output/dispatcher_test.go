@@ -150,6 +150,7 @@ func TestFaultyCamerasDelayNoOtherAndLoseNothing(t *testing.T) {
 				}
 				require.Equal(t, name == "rejected", r.refusedCount > 0)
 				require.Equal(t, r.addedCount, r.countDelivered()+r.refusedCount)
+				require.LessOrEqual(t, r.maxPendingCount, faultyCount*300+cameraCount, "only the faulty cameras have a backlog")
 				require.Less(t, r.maxCursorLag, maxMemoryDuration+2*attemptTimeout)
 			})
 		})
@@ -441,4 +442,16 @@ func TestFailingMessageHoldsBackNoLaterAlertOfItsCamera(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetriedRefusalThatIsRejectedAgainBecomesARefusal(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		r := startReceiver(t, func(context.Context, string) error { return errRejected })
+		r.queueMessage(&pendingMessage{
+			event: &cluster.Event{}, isRetry: true, deadline: time.Now().Add(maxMemoryDuration), finish: func() {},
+		})
+		r.wait()
+		r.stop()
+		require.Equal(t, 1, r.refusedCount)
+	})
 }
