@@ -82,8 +82,14 @@ With 50 epochs for each of 24,000 cameras, each record node is in 28% of the cam
 | A gateway's poll for unrecorded cameras, with the capture nodes' encoding | 211 ms each 3 s | 80 ms: it asks only for the IDs of recording cameras |
 | The event cursor | Refused above about 1,300 lagging sources | At most 800; the others are replayed from an earlier position |
 
+With this history, `controlload` took 18 to 32 s and 1,800 to 2,300 false failures for a second election with a machine's failure, in four runs. I first dismissed
+that, because the emulators were seconds late. Their profile showed why: each record node scanned its whole view for the referenced nodes at every attempt to resume
+its watch. The set now follows the updates. One run since: 2.45 s and no false failure in any phase; 1.1 s for a machine, 1.3 s for a rack, 17 s for a restart of all control nodes.
+Real machines would each have scanned on their own CPUs, so the rig overstated the effect.
+
 Not bounded:
 
+- A returning control node is ready, and is offered for watches, some seconds before it has loaded this history.
 - A gateway still holds every epoch: about 330 MiB here. Reading old ones on demand needs a source other than control (`epoch-history.md`).
 - The first snapshots of all record nodes, without persisted views, take 30 s.
 - An audit asks about every epoch of each camera that has one on the changed node. It runs beside the writer, and was a third to a half of the leader's CPU after a rack's failure.
