@@ -27,7 +27,7 @@ type cameraImportCommand struct {
 	Confirm         bool     `help:"Accept shorter retentions, which delete stored video."`
 	AllowSharedURLs bool     `name:"allow-shared-urls" help:"Accept several cameras with one stream URL."`
 	Encoding        string   `default:"utf-8" help:"Encoding of a file without a byte order mark, such as windows-1252 or gbk."`
-	// The password is for the rows that have a username and no password.
+	// The password is for the rows of new cameras that have a username and no password.
 	PasswordOptions
 }
 
@@ -63,7 +63,9 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
+	isAdmitted := map[string]bool{}
 	for index := range existing {
+		isAdmitted[existing[index].ID] = existing[index].State != "removed"
 		if existing[index].State == "removed" { // Only a row with a main_url or an onvif_url admits it again.
 			existing[index].MainURL, existing[index].ONVIFURL, existing[index].ONVIFSensor = "", "", 0
 		}
@@ -76,7 +78,7 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	}
 	for index := range entries {
 		camera := &entries[index].Camera
-		if camera.Confirm = c.Confirm; camera.Username != "" {
+		if camera.Confirm = c.Confirm; camera.Username != "" && !isAdmitted[camera.ID] {
 			camera.Password = cmp.Or(camera.Password, password)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clitest"
 )
 
@@ -150,4 +151,20 @@ func TestImportThatMeetsConcurrentChangeAppliesNoRow(t *testing.T) {
 	cameras := clitest.RunJSON[[]api.Camera](admin, "camera", "list")
 	require.Equal(t, "Concurrent", cameras[1].Name)
 	require.Empty(t, cameras[0].Name)
+}
+
+func TestImportPasswordAppliesOnlyToNewCameras(t *testing.T) {
+	t.Parallel()
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	device, err := simulator.Start(simulator.Options{Cameras: []simulator.CameraConfig{{ID: "gate"}}})
+	require.NoError(t, err)
+	t.Cleanup(device.Close)
+	prefix := "rtsp://" + device.GetAddress()
+	rows := "id,main_url,username,detector\nold," + prefix + "/old,root,none\n"
+	admin.WriteFile("list.csv", rows)
+	admin.WithInput("first\n").Run("camera", "import", "list.csv", "--password-stdin")
+	admin.WriteFile("list.csv", rows+"new,"+prefix+"/new,root,none\n")
+	require.Contains(t, admin.WithInput("second\n").Run("camera", "import", "list.csv", "--password-stdin"), "1 created, 0 updated")
+	admin.WriteFile("passwords.csv", "id,password\nold,first\nnew,second\n")
+	require.Contains(t, admin.Run("camera", "import", "passwords.csv"), "2 unchanged")
 }
