@@ -34,4 +34,21 @@ Traced on four machines of 0.8 cores with 52 cameras each, which is about their 
 
 In the protocol's simulation, with peers whose latency varies from 0.1 to 1.2 s, a sender that is short of CPU writes 2.01 copies instead of 2.22. It still leaves a hung disk within 2 s.
 
-Those machines failed P4 with every version. At the floor they were still saturated, with a third of their CPU in detection.
+Those machines still failed P4, with a third of their CPU in detection, and the next trace showed why. **A starved detect node measured slow batches, and so divided the frames among its workers,** as it does
+for a slow model. The fill time had no effect there. A batch for a sender that is short of CPU may now last 400 ms: at the floor, batches have 6 frames and detection takes 0.13 cores for 35 cameras instead of 0.22.
+
+## Results
+
+`scenarios/cpu-shortage.yaml` cut to 32 s, with 0.55 cores a machine, alternately on an idle host. The older program also lacks 45 minutes of other changes.
+
+| | before | after |
+| --- | --- | --- |
+| Worst recording lag, s | 26.1, 16.3, 23.6 | 9.8, 7.0, 5.1 |
+| Median | 13.1, 2.7, 7.1 | 1.2, 1.1, 0.9 |
+| Runs that lost frames | 2 | 0 |
+
+**None of those kept 5 s.** Recording and the floor need about 0.55 cores there, so the backlog of the first 2 s drains slowly. The whole scenario passed once at 0.55 on other CPUs, with 3.5 s.
+I then set its limit to 0.65, where it passed with 3.4 s. The older program was not run at 0.65.
+
+**The floor is not guaranteed.** Detection has a lower priority, so a capture process that saturates its machine starves it. With 270 cameras in `halls.yaml`, frames were up to 4.5 s old during the failover,
+before and after these changes.

@@ -44,6 +44,19 @@ The planner's second moves then added to all three ([a planner that settles](pla
 
 The leader's remaining work is about 1.5 core-seconds for 2,000 cameras, and its profile is flat. So **give the leader real cores**: its time is that work over what heartbeats leave.
 
+## Results
+
+| run | first acknowledgement: median, last | verdict |
+| --- | --- | --- |
+| 3,000 cameras of a low bitrate on 72 machines, one idle host | 4.7, 5.3 s | Valid, P1 to P5 hold |
+| `scenarios/halls.yaml` on an idle host, with pauses for the power loss | 4.4, 5.6 s | P1 to P5 hold |
+| The same as it is, on a busy host | 5.4, 6.9 s | One camera lagged 5.4 s |
+| With 270 cameras and fsyncs of 150 ms, three runs before these changes | 10.6, 34.1; 4.9, 7.2; 4.9, 7.1 s | All fail |
+| The same, alternately, after them | 5.1, 8.8; 5.2, 7.5; 5.5, 8.0 s | All fail |
+
+The last two rows show no gain, except that one old run collapsed. The survivors' one core is then full, and the session setups decide. The new runs were slightly worse, perhaps because noise in the reported
+CPU pressure gave equal machines 48 to 55 cameras. Only differences above 1.5 times the median count since then; that was not measured again.
+
 ## Rejected
 
 - **Fencing while the epoch is being opened.** A restarted record node takes the newest epoch as unfenced, so a fence must follow the next epoch's commit.
