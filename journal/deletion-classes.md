@@ -49,3 +49,14 @@ so a volume of which half has expired is compacted. That is the only rewriting b
 Six record nodes at 97% of the `disk_space` limit and a retention of 60 s. 25 of 37 cameras sent 1.9 times their rate for 150 s, with and without three drains; one run each. The twelve steady cameras lost nothing,
 as with the previous release, whose rewriting kept up on these memory disks. At the end the over-rate cameras had a median of 40 of their last 55 segments, against 51 before; with drains, 56 against 50. Each node evicts
 its own tiers, so more of that video has one copy: 17 and 58 MB against 10 and 14.
+
+## Changing a bitrate
+
+The tests of the rewriting had covered a power loss during an eviction, and rate changes that a node sees late or never. Writing them again for tiers gave these results, with a retention of 100 s and a tripled rate:
+
+- A power loss before each I/O operation of an eviction, including the copying of a held segment, loses only evicted video, and the watermark explains it.
+- A raise left the old charges in the account, so video within the new rate stayed in a higher tier until half of the allowance was restored: 3 segments here, and by calculation about 5 hours at 14 days.
+  A raise now empties the account, which forgives one allowance, as a restart does.
+- A node that knows that it is cut off keeps reserved video reserved, also if the rate is lowered again before it reconnects.
+- Still open, as `tier-by-rate-at-arrival`: a raise that reaches a connected node 9 s late leaves 5 segments in the burst tier (4 s: none), and 12 of 20 segments that arrive after a lowering are not reserved.
+  The node knows neither when a rate began nor the earlier rates. The fix is for the writer to put the declared rate, or the tier, into each segment's header.

@@ -36,8 +36,8 @@ const (
 // The shares differ by a volume, so that tierBurst is not evicted only because the volume of tierExcess is still open.
 var evictionShares = [...]float64{tierReserved: 0, tierBurst: 0.03, tierExcess: 0.06}
 
-// budgetAccount is a camera's use of its budget on this node since Open. It counts bytes as the time that they last at
-// the bitrate which was declared when they arrived, so a later change of the bitrate reclassifies nothing.
+// budgetAccount is a camera's use of its budget on this node since Open or the last raise of its bitrate. It counts bytes
+// as the time that they last at the bitrate which was declared when they arrived, so a later change reclassifies nothing.
 type budgetAccount struct {
 	periods map[clock.Time]budgetUsage // by start, within one retention
 	total   budgetUsage
@@ -53,6 +53,14 @@ type budgetUsage struct {
 
 func (u budgetUsage) add(other budgetUsage, factor time.Duration) budgetUsage {
 	return budgetUsage{u.charged + factor*other.charged, u.credit + factor*other.credit}
+}
+
+// resetBudgets deletes the accounts of the cameras whose bitrate the next policy removes or raises. Charges at a lower
+// bitrate would keep video within the new one in a higher tier. The caller holds Store.mutex.
+func (s *Store) resetBudgets(next *Policy) {
+	maps.DeleteFunc(s.budgets, func(camera string, _ *budgetAccount) bool {
+		return next.BytesPerSecond[camera] == 0 || next.BytesPerSecond[camera] > s.policy.BytesPerSecond[camera]
+	})
 }
 
 // chargeBudget returns the tier of a segment of size stored bytes. The caller holds Store.mutex.

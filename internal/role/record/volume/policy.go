@@ -76,7 +76,6 @@ func (s *Store) SetPolicy(policy Policy) {
 		}
 	}
 	s.dropUnusedWatermarks(&policy)
-	maps.DeleteFunc(s.budgets, func(camera string, _ *budgetAccount) bool { return policy.BytesPerSecond[camera] == 0 })
 	s.applyPolicy(&policy)
 }
 
@@ -91,6 +90,7 @@ func (s *Store) applyPolicy(policy *Policy) {
 	if s.holds == nil || !maps.EqualFunc(s.holds.byCamera, policy.Holds, slices.Equal) {
 		s.holds = &holdSet{policy.Holds}
 	}
+	s.resetBudgets(policy)
 	s.updateExpiries(policy)
 	s.policy = policy
 	for camera, eviction := range s.evictions {
