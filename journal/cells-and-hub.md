@@ -55,7 +55,8 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 | Which gateway of a cell gets requests? | The one with the live stream, which is the only failure detector. Requests end with it. | A connection pool over all gateways waits for a timeout on each idle connection to a dead machine. |
 | How is the backlog read? | As a stream that the hub reads slowly. | Pages: a cursor does not advance past events from memory in every case, so a page could repeat forever. |
 | What is paced? | Only events that the live stream has not delivered. | Pacing all would cap a whole metro at 200 events a second. |
-| Which users does a cell get? | Those of the sites that it was the first to report, or that an admin has allowed. | Those of all sites that it reports: a stolen cell would report every site and get every station's password hashes. It can still claim a site that has users and no camera anywhere. |
+| Which users does a cell get? | Those of the sites that an admin of the hub has allowed, at the cost of one command for each site. | Those of all sites that it reports: a stolen cell would report every site and get every station's password hashes. Those that it was the first to report, which I built first: it could still claim a site that had users and no camera anywhere. |
+| Who creates a cell's API and enrollment tokens? | Only its local admins. | Forwarded callers too, as at first: the cell has no account to bind the token to, so it outlived the hub's user. |
 | How do audit entries resume? | A cell publishes a copy of a resumable type. | Making `audit` resumable would change every existing store and every feed's memory. |
 | Who authorizes live view? | The hub, from a copy of each camera's site that a heartbeat invalidates. | A call for each viewer adds a round trip and cannot end the view. |
 

@@ -19,7 +19,7 @@ type CellCommand struct {
 	Token   cellTokenCommand  `cmd:"" help:"In a cell: print a token with which one hub can enroll it."`
 	Add     cellAddCommand    `cmd:"" help:"At the hub: enroll a cell."`
 	List    cellListCommand   `cmd:"" help:"At the hub: list the cells and the state of their links."`
-	Allow   cellAllowCommand  `cmd:"" help:"At the hub: let the users of a shared site sign in at a cell."`
+	Allow   cellAllowCommand  `cmd:"" help:"At the hub: let the users of a site sign in at a cell, which gets their password hashes."`
 	Resync  cellResyncCommand `cmd:"" help:"At the hub: copy a cell's events again."`
 	Remove  cellRemoveCommand `cmd:"" help:"At the hub: forget a cell. Its alerts stay listed."`
 	Leave   cellLeaveCommand  `cmd:"" help:"In a cell: end its hub's access."`

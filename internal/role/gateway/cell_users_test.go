@@ -29,6 +29,10 @@ func (g *testGateway) waitForUserSites(cellName string, sites ...string) {
 	})
 }
 
+func (g *testGateway) allowSite(cellName, site string) {
+	require.Equal(g.t, http.StatusNoContent, g.send(getAdminToken(), http.MethodPut, "/cells/"+cellName+"/sites/"+site, "").status)
+}
+
 func TestStationStaffSignInDuringACutUntilTheirRevocationArrives(t *testing.T) {
 	t.Parallel()
 	central := newFixture(t)
@@ -41,6 +45,7 @@ func TestStationStaffSignInDuringACutUntilTheirRevocationArrives(t *testing.T) {
 	_, err := north.putUser("local")
 	require.NoError(t, err)
 	require.NoError(t, central.addCell("north", north.createCellToken(), false))
+	central.allowSite("north", "east")
 	central.waitForUserSites("north", "east")
 	users, err := north.client.ListUsers(t.Context())
 	require.NoError(t, err)
@@ -74,18 +79,20 @@ func TestStationStaffSignInDuringACutUntilTheirRevocationArrives(t *testing.T) {
 	require.Equal(t, http.StatusOK, north.signIn("local"))
 }
 
-func TestCellThatClaimsAnotherClustersSiteGetsNoneOfItsUsers(t *testing.T) {
+func TestCellGetsOnlyTheUsersOfSitesThatAHubAdminHasAllowed(t *testing.T) {
 	t.Parallel()
 	central := newFixture(t)
 	central.putCamera("own", "centre")
 	central.startCell(t, "north", "east")
+	central.allowSite("north", "east")
 	central.waitForUserSites("north", "east")
-	_, err := central.putUser("mei", "east", "centre")
+	_, err := central.putUser("mei", "east", "centre", "unclaimed")
 	require.NoError(t, err)
-	south := central.startCell(t, "south", "centre", "east", "west")
-	central.waitForUserSites("south", "west")
+	south := central.startCell(t, "south", "centre", "east", "unclaimed")
+	central.waitForUserSites("south")
 	require.Equal(t, http.StatusUnauthorized, south.signIn("mei"))
-	require.Equal(t, http.StatusNoContent, central.send(getAdminToken(), http.MethodPut, "/cells/south/sites/east", "").status)
+	central.allowSite("south", "east")
+	central.waitForUserSites("south", "east")
 	require.Equal(t, http.StatusOK, south.signIn("mei"))
 	require.Equal(t, http.StatusNoContent, south.send(getAdminToken(), http.MethodDelete, "/cell/hub", "").status)
 	require.Equal(t, http.StatusUnauthorized, south.signIn("mei"))

@@ -42,7 +42,7 @@ func (s *cellService) addRoutes(routes *router) {
 	addRoute(routes, declare("resync_cell", http.MethodPost, "/cells/{name}/resync", "Copy a cell's events again from a time"),
 		s.resyncCell)
 	addRoute(routes, declare("allow_cell_site", http.MethodPut, "/cells/{name}/sites/{site}",
-		"Let the users of a site that another cluster has too sign in at a cell"),
+		"Let the users of a site sign in at a cell, which gets their password hashes"),
 		func(call *request, input *allowSiteInput) (*noContent, error) {
 			return nil, s.hub.AllowSite(call, input.Name, input.Site)
 		})
@@ -112,6 +112,9 @@ func newNoCellProblem() error {
 func (s *cellService) createToken(call *request, _ *noInput) (*jsonReply[api.CellToken], error) {
 	if s.ownCell == nil {
 		return nil, newNoCellProblem()
+	}
+	if err := checkTokenCreator(call.principal); err != nil {
+		return nil, err
 	}
 	token, err := s.ownCell.CreateToken(call)
 	return &jsonReply[api.CellToken]{Body: token}, err

@@ -42,7 +42,19 @@ type createTokenInput struct {
 	Body api.TokenRequest
 }
 
+// checkTokenCreator refuses a forwarded caller, since a cell cannot end a token with the hub's account of its creator.
+func checkTokenCreator(caller auth.Principal) error {
+	if caller.IsForwarded() {
+		return newProblem(http.StatusForbidden, "caller %q cannot create a cell's token through the hub, because it would "+
+			"outlive the caller's account: create it at the cell's own API as a local admin, or use a token of the hub", caller.Name)
+	}
+	return nil
+}
+
 func (s *accountService) createToken(call *request, input *createTokenInput) (*jsonReply[api.Token], error) {
+	if err := checkTokenCreator(call.principal); err != nil {
+		return nil, err
+	}
 	body := input.Body
 	template := auth.Token{Name: body.Name, User: normalizeUserName(body.User)}
 	if template.User == "" && body.Role == "" {

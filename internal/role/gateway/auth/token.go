@@ -47,8 +47,7 @@ type Token struct {
 // GetOwner returns the user with whom the token ends, and whose current access it never exceeds. It is empty for a
 // token that descends from the bootstrap token and has no User.
 func (t Token) GetOwner() string {
-	if owner := cmp.Or(t.User, t.Owner); owner != "" || strings.HasPrefix(t.CreatedBy, tokenNamePrefix) ||
-		strings.HasPrefix(t.CreatedBy, forwardedNamePrefix) {
+	if owner := cmp.Or(t.User, t.Owner); owner != "" || strings.HasPrefix(t.CreatedBy, tokenNamePrefix) {
 		return owner
 	}
 	return t.CreatedBy // A token of an earlier release has no Owner.

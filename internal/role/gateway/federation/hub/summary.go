@@ -52,7 +52,6 @@ func (l *link) runSummaryPolls() {
 		}
 		// The live stream reports a failure of the link, and the next poll repeats the rest.
 		if l.fetchSummary(l.lifetime) == nil && l.checkContact().IsSynchronizing {
-			_ = l.claimSites(l.lifetime)
 			_ = l.sendUsers(l.lifetime)
 		}
 	}

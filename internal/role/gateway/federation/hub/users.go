@@ -3,25 +3,21 @@ package hub
 import (
 	"context"
 	"encoding/json"
-	"maps"
 	"math"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
-	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
-// A cell gets the password hashes of the users who name one of its sites, and so never that of an admin of all sites.
-// Because a stolen cell can report any site, it is granted only those that no other cluster has, unless an admin allows
-// more.
+// A cell gets the password hashes of the users who name a site that is granted to it, and so never that of an admin of
+// all sites. Because a stolen cell can report any site, only an admin of the hub grants one, with AllowSite.
 
 const (
 	// siteGrantKind has a cell's name as its key, and the sorted sites whose users the cell gets as its value.
@@ -36,9 +32,8 @@ type userIndex struct {
 	// revision is that of a view which has all of the index, and digest that of its documents.
 	revision int64
 	digest   string
-	// sites has the granted ones by cell, and grantedSites those of any cell.
-	sites        map[string][]string
-	grantedSites map[string]bool
+	// sites has the granted ones by cell.
+	sites map[string][]string
 	// users has the JSON of each cell's users.
 	users map[string][]byte
 }
@@ -59,12 +54,12 @@ func (s *Service) getUserIndex() userIndex {
 }
 
 func (s *Service) buildUserIndex() userIndex {
-	index := userIndex{sites: map[string][]string{}, grantedSites: map[string]bool{}, users: map[string][]byte{}}
+	index := userIndex{sites: map[string][]string{}, users: map[string][]byte{}}
 	cellsBySite, usersByCell := map[string][]string{}, map[string][]auth.User{}
 	for _, document := range s.control.ListDocuments(siteGrantKind) {
 		index.sites[document.Key], _ = federation.LoadDocument[[]string](s.control, siteGrantKind, document.Key)
 		for _, site := range index.sites[document.Key] {
-			index.grantedSites[site], cellsBySite[site] = true, append(cellsBySite[site], document.Key)
+			cellsBySite[site] = append(cellsBySite[site], document.Key)
 		}
 	}
 	for _, user := range s.auth.ListUsers() {
@@ -98,28 +93,9 @@ func (l *link) hasPendingUsers() bool {
 	return l.summary.Load().usersDigest != l.service.getUserIndex().getSet(l.name).GetDigest()
 }
 
-// claimSites grants the cell the sites of its cameras that no other cell and no camera of the hub has.
-func (l *link) claimSites(ctx context.Context) error {
-	index := l.service.getUserIndex()
-	sites := slices.DeleteFunc(slices.Collect(maps.Keys(l.summary.Load().siteCameras)), func(site string) bool {
-		return site == "" || len(site) > utf8.UTFMax*cameraspec.MaxTextLength || index.grantedSites[site]
-	})
-	if len(sites) == 0 {
-		return nil
-	}
-	ownSites := map[string]bool{}
-	for _, camera := range l.service.control.ListCameras() {
-		ownSites[camera.Spec.Site] = true
-	}
-	if sites = slices.DeleteFunc(sites, func(site string) bool { return ownSites[site] }); len(sites) == 0 {
-		return nil
-	}
-	return l.grantSites(ctx, sites)
-}
-
-func (l *link) grantSites(ctx context.Context, added []string) error {
+func (l *link) grantSite(ctx context.Context, site string) error {
 	granted, revision := federation.LoadDocument[[]string](l.service.control, siteGrantKind, l.name)
-	sites := slices.Compact(slices.Sorted(slices.Values(append(granted, added...))))
+	sites := slices.Compact(slices.Sorted(slices.Values(append(granted, site))))
 	if len(sites) > maxSiteCount {
 		return api.NewProblem(http.StatusConflict, "cell %q would get the users of %d sites: the limit is %d", l.name, len(sites),
 			maxSiteCount)
@@ -197,7 +173,7 @@ func (s *Service) SendUsers(ctx context.Context, sites []string) (pendingCells [
 	return pendingCells
 }
 
-// AllowSite gives the named cell the users of a site that another cluster has too.
+// AllowSite gives the named cell the users of site, which one of its cameras must have.
 func (s *Service) AllowSite(ctx context.Context, name, site string) error {
 	if err := s.control.SyncView(ctx); err != nil {
 		return err
@@ -211,7 +187,7 @@ func (s *Service) AllowSite(ctx context.Context, name, site string) error {
 		return api.NewProblem(http.StatusUnprocessableEntity, "cell %q has no camera of site %.200q: use one of %q", name, site,
 			summary.sites)
 	}
-	if err := cell.grantSites(ctx, []string{site}); err != nil {
+	if err := cell.grantSite(ctx, site); err != nil {
 		return err
 	}
 	s.SendUsers(ctx, []string{site})
