@@ -50,7 +50,7 @@ func (c *cameraDiscoverCommand) Run(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	cameras, knownCount := c.buildCameras(page.Items, existing)
+	cameras, knownCount := c.buildCameras(page.Items, existing, password != nil)
 	printNote("Found %d devices, with %d new cameras and %d that are admitted. New ones have detector none until you set a zone and a detector.",
 		len(page.Items), len(cameras), knownCount)
 	if len(c.Targets) == 0 {
@@ -59,8 +59,9 @@ func (c *cameraDiscoverCommand) Run(ctx context.Context, s *Session) error {
 	return cameracsv.Write(os.Stdout, cameras, "id", "name", "site", "username", "bitrate_mbps", "detector", "onvif_url", "onvif_sensor")
 }
 
-// buildCameras omits the admitted cameras, whose detector an import would otherwise switch off.
-func (c *cameraDiscoverCommand) buildCameras(devices []api.Device, existing []api.Camera) (cameras []api.Camera, knownCount int) {
+// buildCameras omits the admitted cameras, whose detector an import would otherwise switch off. If hasPassword, it
+// also omits the devices that could not be read, because an import would send them a password that the search withheld.
+func (c *cameraDiscoverCommand) buildCameras(devices []api.Device, existing []api.Camera, hasPassword bool) (cameras []api.Camera, knownCount int) {
 	known := map[string]bool{}
 	for _, camera := range existing {
 		known[camera.ID], known[camera.MainURL] = true, true
@@ -69,6 +70,9 @@ func (c *cameraDiscoverCommand) buildCameras(devices []api.Device, existing []ap
 	for _, device := range devices {
 		if device.Message != "" {
 			printNote("%s: %s.", device.ONVIFURL, device.Message)
+			if hasPassword {
+				continue
+			}
 		}
 		sensors := device.Sensors
 		if len(sensors) == 0 {

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -75,4 +77,18 @@ func TestImportProbesItsRowsAndTriesAWrongPasswordOnce(t *testing.T) {
 	require.Contains(t, output, "would give 1 created")
 	require.Regexp(t, `(?s)row 3, column B.*404.*row 4, column B.*401.*row 5.*login of row 4`, notes)
 	require.EqualValues(t, 1, device.GetStatus().AuthenticationFailures)
+}
+
+func TestDiscoverWritesNoRowForAHostThatAsksForBasic(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("WWW-Authenticate", "Basic realm=device")
+		http.Error(writer, "<Envelope/>", http.StatusUnauthorized)
+	}))
+	t.Cleanup(server.Close)
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	list, notes, err := admin.WithInput("hunter2\n").Try("camera", "discover", server.URL, "--username", "root", "--password-stdin")
+	require.NoError(t, err, notes)
+	require.Contains(t, notes, "plain text")
+	require.NotContains(t, list, server.URL)
 }
