@@ -130,6 +130,7 @@ type CameraResult struct {
 	// Problem is what PUT /cameras/{id} would have replied. It is set when Outcome is failed.
 	Problem  *Problem `json:"problem,omitempty"`
 	Warnings []string `json:"warnings,omitempty" doc:"What the camera's ONVIF device has shown, such as no substream."`
+	MainURL  string   `json:"main_url,omitempty" doc:"The URL that was read from the ONVIF device, unless it has a secret parameter."`
 	// NotApplied is true if an atomic batch has changed nothing, so that Outcome is that of a dry run.
 	NotApplied bool `json:"not_applied,omitempty" doc:"True if an atomic batch changed nothing; outcome is then that of a dry run."`
 }

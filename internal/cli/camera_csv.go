@@ -39,6 +39,8 @@ type importResult struct {
 	Unchanged int                    `json:"unchanged"`
 	Errors    []*cameracsv.CellError `json:"errors"`
 	Warnings  []*cameracsv.CellError `json:"warnings,omitempty"`
+	// deviceURLs has the main URLs that were read by ONVIF, by camera ID.
+	deviceURLs map[string]string
 }
 
 type batchFunction func(context.Context, []api.CameraInput) ([]api.CameraResult, error)
@@ -86,6 +88,13 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, entries); err != nil {
 		return err
 	}
+	if !c.AllowSharedURLs {
+		if accepted := result.rejectSharedDeviceURLs(table, entries, existing); len(accepted) < len(entries) {
+			if entries, err = result.submitEntries(ctx, s.ValidateCameras, table, accepted); err != nil {
+				return err
+			}
+		}
+	}
 	if c.Probe {
 		var probeErrors []*cameracsv.CellError
 		entries, probeErrors = probeEntries(ctx, s, table, entries, existing)
@@ -107,6 +116,23 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 	return result.printSummary(s)
 }
 
+// rejectSharedDeviceURLs repeats the check for shared URLs with deviceURLs, adds the errors and returns the accepted entries.
+func (r *importResult) rejectSharedDeviceURLs(table *cameracsv.Table, entries []cameracsv.Entry, existing []api.Camera) []cameracsv.Entry {
+	resolved := slices.Clone(entries)
+	for index := range resolved {
+		if camera := &resolved[index].Camera; r.deviceURLs[camera.ID] != "" {
+			camera.MainURL = r.deviceURLs[camera.ID]
+		}
+	}
+	_, cellErrors := table.RejectSharedURLs(resolved, existing)
+	r.Errors = append(r.Errors, cellErrors...)
+	isRejected := map[int]bool{}
+	for _, cellError := range cellErrors {
+		isRejected[cellError.Row] = true
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry cameracsv.Entry) bool { return isRejected[entry.Row] })
+}
+
 // submitEntries replaces the counts, adds the errors and returns the accepted entries.
 func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, table *cameracsv.Table,
 	entries []cameracsv.Entry) (accepted []cameracsv.Entry, err error) {
@@ -116,9 +142,10 @@ func (r *importResult) submitEntries(ctx context.Context, submit batchFunction, 
 	}
 	results, err := submit(ctx, cameras)
 	counts := map[string]int{}
-	r.Warnings = nil
+	r.Warnings, r.deviceURLs = nil, map[string]string{}
 	for index, result := range results {
 		counts[result.Outcome]++
+		r.deviceURLs[result.ID] = result.MainURL
 		for _, warning := range result.Warnings {
 			r.Warnings = append(r.Warnings, &cameracsv.CellError{Row: entries[index].Row, Message: warning})
 		}

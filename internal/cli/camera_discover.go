@@ -86,11 +86,20 @@ func (c *cameraDiscoverCommand) buildCameras(devices []api.Device, existing []ap
 			if len(sensors) > 1 {
 				camera.ID, camera.ONVIFSensor = fmt.Sprint(camera.ID, ".", index+1), index+1
 			}
+			// A new channel shifts the indexes of later sensors, so an index identifies only a sensor without a URL.
+			isAdmitted := known[sensor.MainURL]
+			if sensor.MainURL == "" {
+				isAdmitted = known[camera.ID] || known[fmt.Sprint(device.ONVIFURL, " ", index+1)]
+			}
 			if sensor.Message != "" {
 				printNote("%s, sensor %d: %s.", device.ONVIFURL, index+1, sensor.Message)
-			} else if known[camera.ID] || sensor.MainURL != "" && known[sensor.MainURL] || known[fmt.Sprint(device.ONVIFURL, " ", index+1)] {
+			} else if isAdmitted {
 				knownCount++
 			} else {
+				for number := index + 1; known[camera.ID]; number++ {
+					camera.ID = fmt.Sprint(buildDeviceID(device.ONVIFURL), ".", number)
+				}
+				known[camera.ID] = true
 				cameras = append(cameras, camera)
 			}
 		}

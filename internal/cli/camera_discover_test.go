@@ -92,3 +92,24 @@ func TestDiscoverWritesNoRowForAHostThatAsksForBasic(t *testing.T) {
 	require.Contains(t, notes, "plain text")
 	require.NotContains(t, list, server.URL)
 }
+
+func TestSensorsAreIdentifiedByTheirURLs(t *testing.T) {
+	t.Parallel()
+	device, err := simulator.Start(simulator.Options{ONVIFAddress: "127.0.0.1:0", Cameras: simulator.NewDemoCameras(3)})
+	require.NoError(t, err)
+	t.Cleanup(device.Close)
+	_, admin := clitest.StartCluster(t, launcher.Options{})
+	address, sensors := device.GetONVIFAddress(), device.ListCameras()
+	prefix := strings.NewReplacer(".", "-", ":", "-").Replace(address)
+
+	// The third sensor was admitted as the second, before the device gained a channel.
+	admin.WriteFile("old.csv", "id,main_url,onvif_url,onvif_sensor,detector\n"+
+		prefix+".1,"+sensors[0].MainURL+","+address+",1,none\n"+prefix+".2,"+sensors[2].MainURL+","+address+",2,none\n")
+	admin.Run("camera", "import", "old.csv")
+	admin.WriteFile("copy.csv", "id,onvif_url,onvif_sensor,detector\ncopy,"+address+",3,none\n")
+	require.Contains(t, admin.RunFailing("camera", "import", "copy.csv"), "has the same URL as camera")
+
+	admin.WriteFile("new.csv", admin.Run("camera", "discover", address))
+	require.Contains(t, admin.Run("camera", "import", "new.csv"), "1 created, 0 updated")
+	require.Equal(t, sensors[1].MainURL, clitest.RunJSON[api.Camera](admin, "camera", "show", prefix+".3").MainURL)
+}

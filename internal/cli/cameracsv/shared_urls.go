@@ -64,16 +64,19 @@ func (u streamUsers) addCamera(camera api.CameraInput) (column, otherID string) 
 }
 
 // listStreams returns the main and the sub URL without credentials, default port and letter case in the host, and then
-// the ONVIF sensor.
+// the ONVIF sensor if the main URL is not read yet. A stored sensor number is outdated once the device gains a channel.
 func listStreams(spec api.CameraSpec) []string {
-	streams := []string{spec.MainURL, spec.SubURL, spec.ONVIFURL}
+	streams := []string{spec.MainURL, spec.SubURL, ""}
+	if spec.MainURL == "" {
+		streams[2] = spec.ONVIFURL
+	}
 	for index, text := range streams {
 		if parts := streamURLParts.FindStringSubmatch(text); parts != nil {
 			path := passwordParameter.ReplaceAllString(strings.TrimSuffix(parts[2], "/"), "$1=$2")
 			streams[index] = strings.TrimSuffix(strings.ToLower(parts[1]), ":554") + path
 		}
 	}
-	if spec.ONVIFURL != "" {
+	if streams[2] != "" {
 		streams[2] = fmt.Sprint(strings.TrimSuffix(streams[2], api.DefaultONVIFPath), " ", max(spec.ONVIFSensor, 1))
 	}
 	return streams

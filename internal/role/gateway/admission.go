@@ -157,7 +157,12 @@ func (s *cameraService) putOwnCameras(call *request, input *putCamerasInput,
 		putResults, err = s.control.PutCameras(call, puts, isDryRun)
 	}
 	for index, putResult := range putResults {
-		results[firstIndexes[puts[index].ID]] = convertPutResult(puts[index].ID, putResult)
+		result := convertPutResult(puts[index].ID, putResult)
+		_, isRead := warnings[result.ID]
+		if mainURL := puts[index].Spec.MainURL; isRead && cameraspec.RedactURL(mainURL) == mainURL {
+			result.MainURL = mainURL
+		}
+		results[firstIndexes[puts[index].ID]] = result
 		if !isDryRun && putResult.Err == nil && (putResult.Created || putResult.Changed) {
 			cameraCall := *call
 			cameraCall.camera = cluster.Camera{ID: puts[index].ID, Spec: puts[index].Spec}

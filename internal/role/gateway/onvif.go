@@ -102,7 +102,7 @@ func (s *cameraService) readStreams(call *request, spec *cluster.CameraSpec) (wa
 }
 
 // readStreamsOfBatch is readStreams for many cameras at once. It returns puts without those that it has passed to fail, and
-// the warnings by camera ID.
+// the warnings by camera ID, with a key for each camera whose device was read.
 func (s *cameraService) readStreamsOfBatch(call *request, puts []controlclient.CameraPut,
 	fail func(id string, err error)) ([]controlclient.CameraPut, map[string][]string) {
 	var requests []captureapi.DeviceRequest
