@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -175,26 +176,33 @@ func TestTakeoverGapIsTheCamerasOnlyIfThePredecessorLostTheVideoToo(t *testing.T
 	}
 }
 
+// If arePeersLate is false, only this camera stalls, so the standby's observation alone confirms the cause.
 func TestGapThatTheStandbySharedStaysTheCamerasAfterALostTrial(t *testing.T) {
-	for _, reason := range []cluster.MoveReason{cluster.MoveReceiveLate, cluster.MoveOwnerFailing} {
-		clocktest.Run(t, func(t *testing.T) {
-			c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
-			c.assignCamera("capture-0", "capture-1")
-			time.Sleep(8200 * time.Millisecond)
-			c.arePeersLate.Store(true)
-			nodes[0].isStalled.Store(true)
-			nodes[1].isStalled.Store(true)
-			time.Sleep(2 * time.Second)
-			nodes[0].isStalled.Store(false)
-			nodes[1].isStalled.Store(false)
-			c.arePeersLate.Store(false)
-			time.Sleep(900 * time.Millisecond)
-			nodes[0].receiveDelay.Store(int64(3 * time.Second))
-			time.Sleep(550 * time.Millisecond)
-			c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
-			time.Sleep(5 * time.Second)
-			require.Equal(t, cluster.CauseCameraStalled, c.getListedCause(8*time.Second), reason)
-		})
+	for _, arePeersLate := range []bool{false, true} {
+		for _, reason := range []cluster.MoveReason{cluster.MoveReceiveLate, cluster.MoveOwnerFailing} {
+			t.Run(fmt.Sprintf("%s,arePeersLate=%t", reason, arePeersLate), func(t *testing.T) {
+				clocktest.Run(t, func(t *testing.T) {
+					c, nodes := startNodes(t, cluster.PriorityCritical, cameraModel{gopLength: 25})
+					c.assignCamera("capture-0", "capture-1")
+					time.Sleep(8200 * time.Millisecond)
+					c.arePeersLate.Store(arePeersLate)
+					nodes[0].isStalled.Store(true)
+					nodes[1].isStalled.Store(true)
+					time.Sleep(2 * time.Second)
+					nodes[0].isStalled.Store(false)
+					nodes[1].isStalled.Store(false)
+					c.arePeersLate.Store(false)
+					time.Sleep(900 * time.Millisecond)
+					nodes[0].receiveDelay.Store(int64(3 * time.Second))
+					time.Sleep(550 * time.Millisecond)
+					c.moveCamera("capture-1", "", cluster.Move{Reason: reason, FirstKeyframe: c.clock.Now()})
+					time.Sleep(5 * time.Second)
+					require.True(t, c.hasGapEvent(cluster.CauseCameraStalled, 8*time.Second))
+					require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
+					require.Equal(t, cluster.CauseCameraStalled, c.getListedCause(8*time.Second))
+				})
+			})
+		}
 	}
 }
 
