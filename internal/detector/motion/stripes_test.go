@@ -35,6 +35,15 @@ func TestPersonInFrontOfStripesAlertsOnce(t *testing.T) {
 	knownbug.ExpectFailure(t, "stripes-split-person", func(t knownbug.T) { require.Equal(t, 1, entryCount) })
 }
 
+func TestPeopleThatAStripeSeparatesAlertEach(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, 2, countStripeEntries(40, image.Rect(100, 210, 112, 240), image.Rect(100, 270, 112, 300)), "upright")
+	require.Equal(t, 2, countStripeEntries(150, image.Rect(100, 220, 160, 240), image.Rect(100, 270, 160, 290)), "of another color")
+	entryCount := countStripeEntries(40, image.Rect(100, 190, 150, 340), image.Rect(200, 190, 250, 340))
+	require.GreaterOrEqual(t, entryCount, 2, "side by side")
+	knownbug.ExpectFailure(t, "stripes-split-person", func(t knownbug.T) { require.Equal(t, 2, entryCount) })
+}
+
 func TestHeadAboveAStripeRaisesNoSecondAlert(t *testing.T) {
 	t.Parallel()
 	countEntries := func(stripeLuma float64) int {

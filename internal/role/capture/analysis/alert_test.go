@@ -97,10 +97,10 @@ func TestModelSkipsUnchangedZonesAndKeepsStandingPerson(t *testing.T) {
 	lane.analyzePictures(10, mediatest.Scene{})
 	lane.analyzePictures(5, mediatest.Scene{Objects: []image.Rectangle{image.Rect(0, 0, 40, 100)}})
 	initialCount := c.detectors[0].receivedCount.Load()
-	require.LessOrEqual(t, initialCount, int64(settledCount))
+	require.EqualValues(t, 2, initialCount)
 	onset := lane.captureTime.Add(slotDuration)
 	lane.analyzePictures(settledCount+int(5*time.Second/slotDuration), occupiedScene)
-	require.InDelta(t, initialCount+settledCount, c.detectors[0].receivedCount.Load(), 1, "the change, and one refresh")
+	require.EqualValues(t, initialCount+settledCount, c.detectors[0].receivedCount.Load(), "the change, and one refresh")
 	require.Equal(t, onset.Add(3*time.Second), c.waitForEvents(cluster.EventAlert, 1)[0].Time)
 }
 

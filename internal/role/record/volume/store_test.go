@@ -81,7 +81,7 @@ func TestWritesWithinTheCommitIntervalShareOneSync(t *testing.T) {
 		}
 		time.Sleep(2 * DefaultCommitInterval)
 		require.EqualValues(t, 200, f.GetStatus()[0].WrittenSegments)
-		require.InDelta(t, 1+1/DefaultCommitInterval.Truncate(tick.Interval).Seconds(), f.GetStatus()[0].Commits, 1)
+		require.EqualValues(t, 1+math.Ceil(1/DefaultCommitInterval.Truncate(tick.Interval).Seconds()), f.GetStatus()[0].Commits)
 	})
 }
 
