@@ -21,30 +21,35 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Correct answers on a congested camera network](camera-congestion.md)
 - [Camera lists in CSV](camera-csv.md)
 - [Cameras that deviate](camera-deviations.md)
+- [A retention for each camera](camera-retention.md)
 - [The memory of a capture node that cannot send](capture-memory.md)
 - [Capture time](capture-time.md)
-- [Storing every frame, and marking what is unknown](unverified-video.md)
-- [One author of gap causes](gap-observations.md)
 - [Deriving gaps and their causes](gap-causes.md)
 - [Finding a camera's gap events](gap-event-location.md)
+- [One author of gap causes](gap-observations.md)
 - [Joins are proved or listed](joins.md)
+- [Adding cameras by ONVIF](onvif.md)
 - [Owner changes without loss](owner-changes.md)
 - [The RTSP receive loop](rtsp-receive-loop.md)
 - [Segment length](segment-length.md)
 - [Lag on a slow capture machine](segment-phases.md)
+- [A recorder as a shared stage](shared-devices.md)
 - [Where the spool and the splice sit](spool-and-splice.md)
+- [Storing every frame, and marking what is unknown](unverified-video.md)
 
 ## Detection
 
 - [One alert per intrusion across nodes](alert-identity.md)
+- [Where the cluster's model is stored](cluster-model.md)
 - [Sharing detectors](detection-dispatch.md)
+- [The model on crops](model-on-crops.md)
 - [The motion detector](motion-detector.md)
 - [Decoding and the model](shared-decoding.md)
+- [Two tiers of sampling](two-tiers.md)
 
 ## Recording and storage
 
 - [Memory of the recording path](buffer-memory.md)
-- [A retention for each camera](camera-retention.md)
 - [Commit interval](commit-interval.md)
 - [Volumes of one deletion class](deletion-classes.md)
 - [The deletion simulation with three of six record nodes removed](deletion-simulation-with-half-the-nodes.md)
@@ -65,6 +70,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Repair time against loss on a double failure](repair-time.md)
 - [Leaving a slow record node](replica-selection.md)
 - [Segment transport](segment-transport.md)
+- [A converged machine in one process](shared-process.md)
+- [One tick for a process's reads and timers](shared-tick.md)
+- [One thread while the load is light](single-thread.md)
 - [Slow fsyncs on every disk](slow-fsync.md)
 - [Relieving a capture node with a slow uplink](slow-uplink.md)
 - [The record node's index](storage-index.md)
@@ -73,21 +81,22 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 ## Control
 
-- [Conditional changes, token owners and request limits](conditional-changes.md)
 - [One cluster version](cluster-version.md)
+- [Conditional changes, token owners and request limits](conditional-changes.md)
 - [A leader whose work follows what changed](control-at-scale.md)
 - [Splitting the controller](control-split.md)
 - [Control state: one writer, filtered views](control-state.md)
+- [A shortage of CPU](cpu-shortage.md)
 - [Failure detection](failure-detection.md)
 - [Failure domains](failure-domains.md)
+- [The failure of a hall](hall-failure.md)
 - [Joining machines, and backup](joining-machines.md)
 - [Recovering from a lost quorum](lost-quorum.md)
 - [Traffic between nodes](node-transport.md)
 - [Partial partitions](partial-partitions.md)
-- [One planner](planner.md)
 - [A planner that settles](planner-settling.md)
-- [The failure of a hall](hall-failure.md)
-- [A shortage of CPU](cpu-shortage.md)
+- [One planner](planner.md)
+- [Two rooms and a witness](witness.md)
 
 ## Queues
 
@@ -97,21 +106,25 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Events and outputs
 
 - [Alerts beside bulk traffic](alert-delivery.md)
+- [Cells and a hub](cells-and-hub.md)
 - [Events on many gateways and consoles](event-fan-out.md)
 - [One group stores all events](event-group.md)
 - [Exact event filters, and the site of a recording](event-labels.md)
 - [Storing and delivering alerts](event-log.md)
 - [Listing the open alerts](open-alerts.md)
 - [One camera must not delay another's deliveries](output-isolation.md)
+- [A retry queue for outputs](output-retry-queue.md)
 - [Outputs](outputs.md)
 
 ## Gateway, console and access
 
 - [Sessions, links and the audit log](access-control.md)
+- [Clients and saturated gateways](client-spreading.md)
 - [Acting on the right alert](console-alerts.md)
 - [The console's player](console-player.md)
 - [Console](console.md)
 - [Evidence format](evidence.md)
+- [The parts of a gateway](gateway-parts.md)
 - [Playback memory and pacing in the gateway](gateway-playback.md)
 - [The cost of each API route](gateway-routes.md)
 - [Listing a camera with many gaps, and gaps in a hold](listing-pages.md)
@@ -124,6 +137,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Tests
 
 - [Independent audit](audit.md)
+- [A cheaper checker, and evaluation in the shards](checker-cost.md)
 - [The checker](checker.md)
 - [Reserving loopback ports](port-reservation.md)
 - [Isolation scenarios](scenarios.md)

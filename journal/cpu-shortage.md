@@ -48,7 +48,7 @@ for a slow model. The fill time had no effect there. A batch for a sender that i
 | Runs that lost frames | 2 | 0 |
 
 **None of those kept 5 s.** Recording and the floor need about 0.55 cores there, so the backlog of the first 2 s drains slowly. The whole scenario passed once at 0.55 on other CPUs, with 3.5 s.
-I then set its limit to 0.65, where it passed with 3.4 s. The older program was not run at 0.65.
+At 0.65 cores it passed with 3.4 s; the older program was not run there. The scenario had 0.65 for a while, and is back at 0.55, because a failure is no reason to lighten it.
 
 **The floor is not guaranteed.** Detection has a lower priority, so a capture process that saturates its machine starves it. With 270 cameras in `halls.yaml`, frames were up to 4.5 s old during the failover,
 before and after these changes.

@@ -1,5 +1,5 @@
 description: >
-  Converged machines keep 0.65 cores each, which suffices for recording and one sample a second, but not for five. First
+  Converged machines keep 0.55 cores each, which suffices for recording and one sample a second, but not for five. First
   all six are limited, and later two. No camera is exempt.
 seed: 1
 duration: 85s
@@ -14,6 +14,6 @@ cluster:
 cameras:
   count: 210
 timeline:
-  - {name: all, at: 5s, duration: 30s, fault: limit_cpu, cores: 0.65, exempts_no_camera: true,
+  - {name: all, at: 5s, duration: 30s, fault: limit_cpu, cores: 0.55, exempts_no_camera: true,
      nodes: {role: capture, select: all, whole_machine: true}}
-  - {name: third, at: 50s, duration: 30s, fault: limit_cpu, cores: 0.65, exempts_no_camera: true, nodes: {domain: hall-a}}
+  - {name: third, at: 50s, duration: 30s, fault: limit_cpu, cores: 0.55, exempts_no_camera: true, nodes: {domain: hall-a}}
