@@ -20,6 +20,8 @@ GO_TEST := $(TEST_ENVIRONMENT) go test -race -parallel 4 -timeout 60m
 CLUSTER_PACKAGES := ./test/cameras ./scenarios ./test/audit
 # Most tests of these use one CPU, and together take over 5 minutes.
 SHARDED_PACKAGES := ./internal/role/capture ./internal/role/control
+# These take longest of the others, so they start first.
+SLOW_PACKAGES := ./internal/role/gateway ./internal/role/gateway/output ./internal/role/record/volume ./internal/videolog/protocol
 
 # Compiling fills the page cache with unwritten data, which would delay the tests' fsyncs.
 compile-tests: tools build $(WEB_MODULES)
@@ -39,7 +41,8 @@ test-packages:
 	$(MAKE) --jobs --keep-going --output-sync test-unsharded $(SHARDED_PACKAGES:./%=test-shards/%)
 
 test-unsharded:
-	$(GO_TEST) -p 4 $$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES) $(SHARDED_PACKAGES))")
+	$(GO_TEST) -p 6 $(SLOW_PACKAGES) \
+		$$(go list ./... | grep -vxF "$$(go list $(CLUSTER_PACKAGES) $(SHARDED_PACKAGES) $(SLOW_PACKAGES))")
 
 test-shards/%:
 	$(TEST_ENVIRONMENT) scripts/run-shards $* 3
