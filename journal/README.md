@@ -139,6 +139,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Independent audit](audit.md)
 - [A cheaper checker, and evaluation in the shards](checker-cost.md)
 - [The checker](checker.md)
+- [CI in 15 minutes](ci-duration.md)
 - [Reserving loopback ports](port-reservation.md)
 - [Isolation scenarios](scenarios.md)
 - [Simulator](simulator.md)

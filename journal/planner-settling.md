@@ -45,3 +45,18 @@ The slow machine's worst lag rose from 2.35 to 3.3 s, which is the price.
 `decideTrial` was one switch of nine cases over eleven conditions. It is now an observation, which gives one of seven states, and a table with a commit rule and a timeout for each
 (`trial_state.go`). All 30 scenarios of the model kept their limits. The rules for nodes that report no sessions are gone. Control's tests had depended on them, so their fakes now report sessions.
 Declared session limits and indirect probes, which would delete more, were not built.
+
+## No tolerance behind a full uplink
+
+With the tolerances, `slow-uplink.yaml` failed once in CI: the first camera moved 7 s after the fault, and two lagged 5.3 and 5.5 s. The fluid model had not shown it.
+Eight runs at a time, on four CPUs each:
+
+| planner | first move, s | worst lag, s |
+| --- | --- | --- |
+| `bb87e2b` | 2.0, 2.2, 2.6, 3.0 | 3.1, 3.2, 3.7, 4.2 |
+| Tolerances of 1.5 to 2.25 s | 3.3, 4.1, 4.4 | 3.5, 3.9, 4.2 |
+| Tolerances of 1 to 1.75 s | 1.9, 3.1, 3.4 | 3.2, 4.1, 4.8 |
+| **None while the session reports a full uplink** | 1.9, 1.9, 2.2, 2.7, 3.1, 3.1 | 3.0, 3.2, 3.3, 3.3, 3.6, 4.1 |
+
+My first guess, lower tolerances, moved cameras sooner and did not lower the lag. Presumably the cameras that stay keep the link full, and the backlog of those that left must pass it too.
+So the node now reports that its uplink is the cause, and is then emptied as before. None of these runs reproduced the 7 s, so the fix is known only to restore the earlier release's times.

@@ -79,6 +79,8 @@ type SessionReport struct {
 	// MayBeAtSessionLimit is true if the camera itself refuses the session, and the standby or this node's substream may
 	// have the last one that it allows.
 	MayBeAtSessionLimit bool `cbor:"9,keyasint,omitempty"`
+	// WaitsForUplink is true if StorageWait is late because the node's uplink is full.
+	WaitsForUplink bool `cbor:"10,keyasint,omitempty"`
 }
 
 // CameraState summarizes whether a camera is being recorded.

@@ -47,6 +47,9 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 		session.ReceiveDelay = 0 // Control would replace this standby with one that starts the schedule again.
 	}
 	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(received.lastBackpressure) < stallThreshold
+	if writer := p.local.getState().writer; writer != nil && session.StorageWait > cluster.MaxTimelyDelay {
+		session.WaitsForUplink = writer.GetStatus().WaitsForUplink
+	}
 	if !p.assignment.isAssigned() {
 		session.StorageWait = max(session.StorageWait, p.backlog.getImportWait(now))
 	}

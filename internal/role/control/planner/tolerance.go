@@ -56,11 +56,21 @@ func (s *State) isStorageOverdue(c *camera) bool {
 
 // getStorageTolerance depends on the owner too, so that not always the same cameras move.
 func (c *camera) getStorageTolerance() time.Duration {
+	if c.waitsForUplink() {
+		return 0
+	}
 	if c.standby != nil { // It keeps the recording lag even through a failure of its owner.
 		return minStorageTolerance
 	}
 	fraction := float64(hashNames(c.id, c.owner.Name)) / math.MaxUint32
 	return minStorageTolerance + time.Duration(fraction*float64(maxStorageTolerance-minStorageTolerance))
+}
+
+// waitsForUplink reports whether the owner's link delays c. Waiting cannot pay off then: the backlog of the cameras that
+// leave must pass the same link, and it drains only once the others have left too. A shortage of CPU also fills the
+// queue before the link, but it has its own report.
+func (c *camera) waitsForUplink() bool {
+	return c.owner.sessions[c].WaitsForUplink && c.owner.report.Capture.ShedFraction == 0
 }
 
 // hashNames mixes the checksum, which is linear in similar names.

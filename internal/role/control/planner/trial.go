@@ -158,7 +158,8 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 		c.backoff.extend(s.now, cameraBackoffRange)
 		// A refused session does not show that another node would do better.
 		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.isStorageOverdue(c)) {
-			isWithinTolerance := s.isStorageOverdue(c) && owner.sessions[c].StorageWait <= maxStorageTolerance
+			isWithinTolerance := s.isStorageOverdue(c) && owner.sessions[c].StorageWait <= maxStorageTolerance &&
+				!c.waitsForUplink()
 			owner.isEvacuating, owner.isLimited = owner.isEvacuating || !isWithinTolerance, true
 		}
 		owner.rank = s.computeRank(owner)
