@@ -24,6 +24,7 @@ func checkOnVirtualClock(t *testing.T, property func(t *rapid.T, now clock.Time)
 }
 
 func TestSampledFrameIsReadAtTheFirstTickAfterItsArrival(t *testing.T) {
+	const maxReadDelay = 25 * time.Millisecond // the most that scheduled reads may add to an alert's latency
 	checkOnVirtualClock(t, func(t *rapid.T, newest clock.Time) {
 		interval := time.Second / time.Duration(rapid.IntRange(1, 120).Draw(t, "fps"))
 		phase := time.Duration(rapid.Int64Range(0, int64(samplingInterval)).Draw(t, "phase"))
@@ -33,19 +34,28 @@ func TestSampledFrameIsReadAtTheFirstTickAfterItsArrival(t *testing.T) {
 		for getSlot(sample) == getSlot(newest) {
 			sample = sample.Add(interval)
 		}
-		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, GetSamplingPhase: func() time.Duration { return phase }})
-		recentTimes := [3]clock.Time{newest, newest.Add(-interval), newest.Add(-2 * interval)}
-		now, arrival, earlyReadCount := newest, sample.Add(sampleTransitTime+lateness), 0
-		for now < arrival {
-			sleep := schedule.getSleepDuration(now, recentTimes)
-			time.Sleep(sleep)
-			if now = now.Add(sleep); now <= sample.Add(sampleTransitTime) {
-				earlyReadCount++
-			}
-			require.Equal(t, tick.Interval, tick.RoundUp(0), "the read is between two ticks")
+		// Capture times vary slightly, so a frame just before the slot's start can be the sampled one as well.
+		awaitedFrames := []clock.Time{sample}
+		if previous := sample.Add(-interval); previous > newest && getSlot(previous.Add(200*time.Microsecond)) != getSlot(newest) {
+			awaitedFrames = []clock.Time{previous, sample}
 		}
-		require.LessOrEqual(t, now.Sub(arrival), tick.Interval)
-		require.LessOrEqual(t, earlyReadCount, 1+int(sample.Sub(newest)/samplingInterval))
+		schedule := newReadSchedule(Options{SamplingInterval: samplingInterval, GetSamplingPhase: func() time.Duration { return phase }})
+		now := newest
+		for _, frame := range awaitedFrames {
+			recentTimes := [3]clock.Time{newest, newest.Add(-interval), newest.Add(-2 * interval)}
+			arrival, earlyReadCount := frame.Add(sampleTransitTime+lateness), 0
+			for now < arrival {
+				sleep := schedule.getSleepDuration(now, recentTimes)
+				time.Sleep(sleep)
+				if now = now.Add(sleep); now <= frame.Add(sampleTransitTime) {
+					earlyReadCount++
+				}
+				require.Equal(t, tick.Interval, tick.RoundUp(0), "the read is between two ticks")
+			}
+			require.LessOrEqual(t, now.Sub(arrival), min(tick.Interval, maxReadDelay))
+			require.LessOrEqual(t, earlyReadCount, 1+int(frame.Sub(newest)/samplingInterval))
+			newest = frame
+		}
 	})
 }
 
