@@ -1,14 +1,30 @@
 description: >
-  24,000 low-bitrate cameras on 592 converged machines with reduced costs, for an attached run.
+  24,000 low-bitrate cameras on 592 converged machines in 16 racks with reduced costs, for an attached run. After the
+  three named failures, two machines, the control leader and a rack fail in turn at full load.
 seed: 1
-duration: 125s
+duration: 200s
 cluster:
   cost_scale: 0.01
   retention: 80s
   machines:
     - {count: 3, roles: [control], cores: 8}
     - {count: 3, roles: [gateway], cores: 4}
-    - {count: 592, roles: [capture, record, detect], cores: 1}
+    - {count: 37, domain: rack-0, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-1, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-2, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-3, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-4, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-5, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-6, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-7, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-8, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-9, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-10, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-11, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-12, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-13, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-14, roles: [capture, record, detect], cores: 1, shared_process: true}
+    - {count: 37, domain: rack-15, roles: [capture, record, detect], cores: 1, shared_process: true}
   arguments:
     record: [--disk-bandwidth=100MB] # machines that share a host cannot measure its disk at once
     detect: [--workers=1]
@@ -29,8 +45,13 @@ timeline:
   - {name: F3-hung, at: 25s, duration: 15s, fault: hang_detector}
   - {name: record-kill, at: 55s, duration: 15s, fault: kill, nodes: {role: record, whole_machine: true}, external: true}
   - {name: capture-kill, at: 90s, duration: 15s, fault: kill, nodes: {role: capture, whole_machine: true}, external: true}
+  - {name: leader, at: 125s, duration: 15s, fault: power_loss, nodes: {select: control_leader, whole_machine: true}, external: true}
+  - {name: rack, at: 155s, duration: 20s, fault: power_loss, nodes: {domain: rack-1}, external: true}
 targets:
+  - {measure: onset_to_alert_ms.max, during: leader, max: 500}
+  - {measure: recording_lag_ms.max, during: leader, max: 2000}
   - {measure: onset_to_alert_ms.max, during: F2, max: 500}
   - {measure: recording_lag_ms.max, during: F2, max: 2000}
   - {measure: resume_ms.max, during: F1, max: 3000}
   - {measure: failover_gap_ms.max, during: capture-kill, max: 2500}
+  - {measure: failover_gap_ms.max, during: rack, max: 2500}
