@@ -197,51 +197,56 @@ func TestPictureHasTheDisplayAspectRatio(t *testing.T) {
 	}
 }
 
-func TestCrashedOrHungWorkerLosesNoLaterPicture(t *testing.T) {
+func TestCrashedOrHungWorkerLosesNoPicture(t *testing.T) {
 	mediatest.UseCompanion(t)
-	frames, checksums := encodeClip(t, "testsrc2=duration=1:size=640x360", mediatest.H264)
-	// frameCost decides whether the failed request reaches the next sample or has a single frame.
+	frames, checksums := encodeClip(t, "testsrc2=duration=2:size=640x360", mediatest.H264)
+	// The worker fails while it has the frames from failedIndex to sampleIndex. frameCost decides whether the failed request
+	// reaches the sample or has a single frame.
 	for name, test := range map[string]struct {
-		signal    syscall.Signal
-		frameCost time.Duration
-		lostCount int
+		signal                   syscall.Signal
+		frameCost                time.Duration
+		failedIndex, sampleIndex int
 	}{
-		"killed in a sample":      {syscall.SIGKILL, time.Microsecond, 1},
-		"killed before a sample":  {syscall.SIGKILL, quantum, 0},
-		"stopped in a sample":     {syscall.SIGSTOP, time.Microsecond, 1},
-		"stopped before a sample": {syscall.SIGSTOP, quantum, 0},
+		"killed in a sample":             {syscall.SIGKILL, time.Microsecond, 7, 10},
+		"killed before a sample":         {syscall.SIGKILL, quantum, 7, 10},
+		"killed in a guaranteed sample":  {syscall.SIGKILL, time.Microsecond, 25, 25},
+		"stopped in a sample":            {syscall.SIGSTOP, time.Microsecond, 7, 10},
+		"stopped before a sample":        {syscall.SIGSTOP, quantum, 7, 10},
+		"stopped in a guaranteed sample": {syscall.SIGSTOP, time.Microsecond, 25, 25},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stage, signal := startStage(t), test.signal
+			stage, signal, groupCount := startStage(t), test.signal, 1+test.sampleIndex/25
 			active, other := openStream(t, stage), openStream(t, stage)
-			active.decodeFrames(frames[:7])
 			other.decodeFrames(frames[:7])
+			active.decodeFrames(frames[:test.failedIndex])
 			stage.mutex.Lock()
 			active.frameCost = test.frameCost
+			worker, decoderID := active.worker, active.decoderID
+			failedID := worker.process.GetPID()
 			stage.mutex.Unlock()
-			failedID := listCompanions(t)[0]
 			require.NoError(t, syscall.Kill(failedID, signal))
-			for _, frame := range frames[7:11] { // up to the next sample
+			for _, frame := range frames[test.failedIndex : test.sampleIndex+1] {
 				active.Decode(frame)
 			}
-			active.waitUntil(func() bool {
-				active.mutex.Unlock()
-				defer active.mutex.Lock()
+			require.Eventually(t, func() bool {
 				stage.mutex.Lock()
 				defer stage.mutex.Unlock()
-				return stage.workers[0].isStalled(time.Now()) || active.crashCount > 0
-			})
-			other.decodeFrames(frames[7:]) // without another keyframe
+				return worker.isStalled(time.Now()) || active.decoderID != decoderID
+			}, 30*time.Second, time.Millisecond)
+			other.decodeFrames(frames[7:25]) // without another keyframe
 			other.requireChecksums(checksums, 5)
 			stage.mutex.Lock()
 			if signal == syscall.SIGSTOP {
 				active.calledAt = active.calledAt.Add(-time.Minute)
 			}
 			stage.mutex.Unlock()
-			active.decodeFrames(frames[11:])
-			active.requireChecksums(checksums, 5-test.lostCount)
-			require.Equal(t, test.lostCount, active.skips[detector.SkipDecoderFailed], "only the sample of the failed request is lost")
+			active.decodeFrames(frames[test.sampleIndex+1 : 25*groupCount])
+			active.requireChecksums(checksums, 5*groupCount)
+			require.Len(t, active.guaranteedTimes, groupCount)
+			require.Zero(t, active.skips[detector.SkipDecoderFailed])
 			require.Equal(t, signal == syscall.SIGSTOP, slices.Contains(listCompanions(t), failedID), "before its timeout")
+			active.Close()
+			require.Equal(t, 25*groupCount, active.frameCount, "each frame is accounted for once")
 		})
 	}
 }

@@ -45,6 +45,7 @@ type Options struct {
 type queuedFrame struct {
 	media.Frame
 	buffer                                *bufferpool.Buffer
+	number                                uint64 // in the stream
 	arrivedAt                             time.Time
 	isSample, isGuaranteed, resetsDecoder bool
 	isAccounted                           bool // it has been emitted or skipped, and is only decoded again
@@ -65,6 +66,7 @@ type Stream struct {
 	// nextIndex have been sent.
 	frames             []queuedFrame
 	nextIndex          int
+	lastNumber         uint64
 	retainedSize       int
 	continuity         ffmpeg.Continuity
 	cadence            cadence
@@ -78,9 +80,9 @@ type Stream struct {
 	maxSize, previousMaxSize int // of the predicted frames in the current group of pictures, and in the previous one
 	isQueued                 [tierCount]bool
 	isDecoding               bool
-	// calledAt is when the unanswered request was sent, or zero. With hasCalledSample, its last frame awaits accounting.
+	// calledAt is when the unanswered request was sent, or zero. calledSample is the sample that it is to emit, or nil.
 	calledAt                      time.Time
-	hasCalledSample               bool
+	calledSample                  *queuedFrame
 	hasAbandonedCall              bool
 	parameters                    *media.Parameters // of the last request
 	pictureSize                   image.Point
@@ -227,6 +229,8 @@ func (s *Stream) pushFrame(frame queuedFrame) (skipReason string) {
 		s.continuity.Interrupt()
 		return detector.SkipDecoderOverloaded
 	}
+	s.lastNumber++
+	frame.number = s.lastNumber
 	s.frames, s.retainedSize = append(s.frames, frame), s.retainedSize+len(frame.Data)
 	if !s.isDecoding {
 		s.selectWorker(frame.arrivedAt)
@@ -279,11 +283,22 @@ func (s *Stream) isCallOverdue(now time.Time) bool {
 func (s *Stream) abandonCall(now time.Time) {
 	if other := s.stage.chooseWorker(s.getLoad(), now); other != nil {
 		s.hasAbandonedCall, s.isDecoding, s.calledAt = true, false, time.Time{}
-		if s.hasCalledSample {
-			s.skipFrames(detector.SkipDecoderFailed, 1)
-		}
+		s.restoreCalledSample()
 		s.moveTo(other)
 	}
+}
+
+// restoreCalledSample makes the sample of a request without a reply wait again, for the stream's next decoder.
+func (s *Stream) restoreCalledSample() {
+	if s.calledSample == nil {
+		return
+	}
+	if index := slices.IndexFunc(s.frames, func(frame queuedFrame) bool { return frame.number == s.calledSample.number }); index >= 0 {
+		s.frames[index].isAccounted = false
+	} else {
+		s.skipFrames(detector.SkipDecoderFailed, 1)
+	}
+	s.calledSample = nil
 }
 
 func (s *Stream) leaveWorker() {

@@ -119,8 +119,11 @@ func (s *Stream) takeFrames(target int) *job {
 		frame.buffer.Retain()
 	}
 	next.request.Codec, next.request.NeedsPicture = s.frames[start].Parameters.Codec, end > target
-	s.isDecoding, s.calledAt, s.hasCalledSample = true, time.Now(), next.request.NeedsPicture && !next.isProbe
+	s.isDecoding, s.calledAt, s.calledSample = true, time.Now(), nil
 	if !next.isProbe {
+		if next.request.NeedsPicture {
+			s.calledSample = &next.frames[len(next.frames)-1]
+		}
 		s.advanceTo(end, next.request.NeedsPicture)
 	}
 	return next
@@ -142,7 +145,7 @@ func (s *Stream) advanceTo(end int, isEmitted bool) {
 
 // finishProbe reports whether the probe's picture is to be emitted now.
 func (s *Stream) finishProbe(keyframe queuedFrame, catchesUp bool) bool {
-	index := s.findFrame(func(frame *queuedFrame) bool { return frame.Time == keyframe.Time && frame.isWaitingSample() })
+	index := s.findFrame(func(frame *queuedFrame) bool { return frame.number == keyframe.number && frame.isWaitingSample() })
 	switch {
 	case index < 0: // It has been dropped.
 		return false

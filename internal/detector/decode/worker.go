@@ -150,10 +150,10 @@ func (w *worker) runJob(next *job) {
 	}
 	var demand detector.Demand
 	switch {
-	case !isSample:
+	case !isSample || err != nil:
 	case hasPicture:
 		demand = sink.Emit(reply.Presentation, picture, sample.isGuaranteed)
-	case err != nil || reply.Error != "":
+	case reply.Error != "":
 		sink.Skip(detector.SkipDecoderFailed, 1)
 	default:
 		sink.Skip(detector.NotSampled, 1)
@@ -165,6 +165,7 @@ func (w *worker) runJob(next *job) {
 	w.calledAt, stream.isDecoding = time.Time{}, false
 	w.schedulers[next.tier].Done(next.ticket, now.Sub(start).Microseconds())
 	if err != nil {
+		stream.restoreCalledSample()
 		w.handleCrash(stream, err)
 		return
 	}
