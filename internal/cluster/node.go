@@ -108,6 +108,8 @@ type Capacity struct {
 	// for the guaranteed samples of its mean camera, or zero. Both need FormatVersion3.
 	HasModel          bool    `cbor:"HasModel,omitempty"`
 	CoresPerSubstream float64 `cbor:"CoresPerSubstream,omitempty"`
+	// ClassCount is that of the model which a detect node runs, or zero if it is unknown. It needs FormatVersion3.
+	ClassCount int `cbor:"ClassCount,omitempty"`
 }
 
 // NodeReport is the volatile status that a node sends with each heartbeat. Only the section

@@ -76,6 +76,11 @@ type AnalysisReport struct {
 	ShedLaneCount int `cbor:"ShedLaneCount,omitempty"`
 	// MotionLaneCount is the number of owned cameras with the motion detector.
 	MotionLaneCount int `cbor:"MotionLaneCount,omitempty"`
+	// FailedLaneCount is the number of owned cameras that are not analyzed because every detect node answers with an error.
+	// DetectorError is that of the one with the lowest ID, FailedCamera.
+	FailedLaneCount int    `cbor:"FailedLaneCount,omitempty"`
+	FailedCamera    string `cbor:"FailedCamera,omitempty"`
+	DetectorError   string `cbor:"DetectorError,omitempty"`
 }
 
 // DetectReport is a detect node's load.

@@ -76,7 +76,8 @@ type PictureFormat struct {
 	// TakesMosaics is true for a model with a variable input size, whose cost falls with that size.
 	TakesMosaics bool
 	// CPUTime is what a whole picture costs the node, or zero if the model runs elsewhere.
-	CPUTime time.Duration
+	CPUTime    time.Duration
+	ClassCount int // zero if it is unknown
 }
 
 // Demand says which samples a Sink needs between the guaranteed ones.

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,10 @@ func TestModelReachesEveryDetectNodeAndBecomesTheDefault(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "use an ONNX model")
 
+	output, err = runCommand("model", "set", server.URL+"/blue.onnx", "--format", "yolox", "--labels", "bag,train,person")
+	require.Error(t, err)
+	require.Contains(t, output, "--labels has 3 names, and the model has 2 classes")
+
 	// Only a node without any data remains.
 	detectNodes := running.ListNodes(cluster.RoleDetect)
 	for _, node := range detectNodes {
@@ -86,6 +91,12 @@ func TestModelReachesEveryDetectNodeAndBecomesTheDefault(t *testing.T) {
 		return regexp.MustCompile("(?m)^" + detectNodes[0].Name + " +loaded").MatchString(output)
 	}, time.Minute, 100*time.Millisecond)
 
+	require.Eventually(t, func() bool { // The node publishes its classes after it has loaded the model.
+		_, _ = runCommand("camera", "set", "later", "--classes=1")
+		output, _ := runCommand("camera", "set", "later", "--classes=500")
+		return strings.Contains(output, "the model has no class 500: use the indexes 0 to 1")
+	}, time.Minute, 100*time.Millisecond)
+	requireCommand("camera", "set", "earlier", "--detector=inference")
 	requireCommand("camera", "set", "later", "--rotation=180", "--ignore-regions=[[[0,0],[1,0],[1,0.1]]]", "--dwell-ms=400",
 		"--min-confidence=0.6", "--classes=1", "--detector=none")
 	camera, err := client.GetCamera(ctx, "later")
@@ -98,6 +109,12 @@ func TestModelReachesEveryDetectNodeAndBecomesTheDefault(t *testing.T) {
 
 	requireCommand("model", "remove")
 	require.Equal(t, "motion", putCamera("last"))
+	require.Eventually(t, func() bool {
+		status, err := client.GetStatus(ctx)
+		return err == nil && slices.ContainsFunc(status.Problems, func(problem api.Health) bool {
+			return problem.Kind == "detector_failed" && strings.Contains(problem.Message, "earlier: no model is configured")
+		})
+	}, time.Minute, 100*time.Millisecond)
 }
 
 func TestCamerasWithoutAModelNeedNoDetectNode(t *testing.T) {

@@ -57,6 +57,16 @@ func (c *Client) HasModel() bool {
 	})
 }
 
+// GetClassCount returns the largest cluster.Capacity.ClassCount of the detect nodes.
+func (c *Client) GetClassCount() (classCount int) {
+	for _, node := range c.ListNodes(cluster.RoleDetect) {
+		if !node.IsLeaving() {
+			classCount = max(classCount, node.Capacity.ClassCount)
+		}
+	}
+	return classCount
+}
+
 func runForChunks(ctx context.Context, count int, run func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunkConcurrency)

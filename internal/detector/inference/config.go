@@ -41,7 +41,7 @@ type Layout struct {
 	Format       string   `default:"auto" placeholder:"NAME" help:"Layout of the model's output: auto, yolox, yolov5, yolov8 (also for YOLOv9 and YOLO11), yolov10 (also for YOLO26), yolo-nms, ssd or tensorflow." cbor:"1,keyasint"`
 	ChannelOrder string   `default:"auto" enum:"auto,rgb,bgr" help:"Channel order of the input. auto is BGR for yolox and ssd, and otherwise RGB." cbor:"2,keyasint"`
 	PixelMaximum float64  `help:"Value of a fully bright channel in a floating-point input. Default: 255 for yolox, ssd and tensorflow, and otherwise 1." cbor:"3,keyasint"`
-	Labels       []string `placeholder:"NAME" help:"Class names by index. Default: the model file's, or COCO's for a model with 80 classes. If one is person, only that class alerts unless a camera lists its classes." cbor:"4,keyasint"`
+	Labels       []string `placeholder:"NAME" help:"A name for each class, by index. Default: the model file's, or COCO's for a model with 80 classes. If one is person, only that class alerts unless a camera lists its classes." cbor:"4,keyasint"`
 }
 
 // Validate checks the flags without loading the model.

@@ -33,6 +33,7 @@ type Reply struct {
 	PictureBounds [2]int               `cbor:"3,keyasint"`
 	TakesMosaics  bool                 `cbor:"4,keyasint,omitempty"`
 	CPUTime       time.Duration        `cbor:"5,keyasint,omitempty"`
+	ClassCount    int                  `cbor:"6,keyasint,omitempty"`
 }
 
 // probeCount runs measure a model's cost. The lower quartile omits the first, which allocates its memory, and those that
@@ -62,7 +63,7 @@ func newFileDetector(ctx context.Context, config Config, workerCount int) (*file
 			return nil, fmt.Errorf("--inference-model-file %q: %w", config.ModelFile, err)
 		}
 		d.format.Bounds, d.format.TakesMosaics = image.Pt(reply.PictureBounds[0], reply.PictureBounds[1]), reply.TakesMosaics
-		cpuTimes[index] = reply.CPUTime
+		cpuTimes[index], d.format.ClassCount = reply.CPUTime, reply.ClassCount
 	}
 	slices.Sort(cpuTimes[:])
 	d.format.CPUTime = cpuTimes[probeCount/4]

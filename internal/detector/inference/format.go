@@ -23,15 +23,16 @@ type format struct {
 	pixelMaximum float64
 	rank         int // of the one output that decode reads; zero for the outputs in tensorFlowOutputs
 	decode       func(output decoderInput) ([]object, error)
+	countClasses func(output decoderInput) int // nil if the output does not show their number
 }
 
 var (
-	formatYOLOX      = &format{letterboxedTopLeft, true, 255, 3, decodeYOLOX}
-	formatYOLOv5     = &format{letterboxedCenter, false, 1, 3, decodeYOLOv5}
-	formatYOLOv8     = &format{letterboxedCenter, false, 1, 3, decodeYOLOv8}
-	formatYOLONMS    = &format{letterboxedCenter, false, 1, 3, decodeSuppressedYOLO}
-	formatSSD        = &format{stretched, true, 255, 4, decodeSSD}
-	formatTensorFlow = &format{stretched, false, 255, 0, decodeTensorFlow}
+	formatYOLOX      = &format{letterboxedTopLeft, true, 255, 3, decodeYOLOX, countScoredClasses}
+	formatYOLOv5     = &format{letterboxedCenter, false, 1, 3, decodeYOLOv5, countScoredClasses}
+	formatYOLOv8     = &format{letterboxedCenter, false, 1, 3, decodeYOLOv8, countYOLOv8Classes}
+	formatYOLONMS    = &format{letterboxedCenter, false, 1, 3, decodeSuppressedYOLO, nil}
+	formatSSD        = &format{stretched, true, 255, 4, decodeSSD, nil}
+	formatTensorFlow = &format{stretched, false, 255, 0, decodeTensorFlow, nil}
 
 	formats = map[string]*format{
 		"yolox": formatYOLOX, "yolov5": formatYOLOv5, "yolov8": formatYOLOv8, "yolov9": formatYOLOv8,

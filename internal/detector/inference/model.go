@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/detector/tracking"
 )
@@ -33,6 +34,7 @@ type modelState struct {
 	// maxBatchSize falls when the runner refuses a batch but takes its halves. Triton's metadata does not
 	// show its max_batch_size.
 	maxBatchSize atomic.Int64
+	classCount   atomic.Int64 // zero until a response shows it
 }
 
 // task is one picture of a batch.
@@ -50,12 +52,15 @@ func NewModel(runner Runner, layout Layout, name string) *Model {
 
 // GetPictureFormat implements detector.PictureDetector.
 func (m *Model) GetPictureFormat() detector.PictureFormat {
-	state := m.state.Load()
-	// A stretched picture needs the input's resolution in both axes.
-	if state == nil || state.format.Load() == nil || state.format.Load().placement == stretched {
-		return detector.PictureFormat{Bounds: image.Pt(detector.PictureLength, detector.PictureLength)}
+	state, result := m.state.Load(), detector.PictureFormat{Bounds: image.Pt(detector.PictureLength, detector.PictureLength)}
+	if state == nil || state.format.Load() == nil {
+		return result
 	}
-	return detector.PictureFormat{Bounds: state.input.getBounds(), TakesMosaics: state.input.isVariable()}
+	result.ClassCount = int(state.classCount.Load())
+	if state.format.Load().placement != stretched { // A stretched picture needs the input's resolution in both axes.
+		result.Bounds, result.TakesMosaics = state.input.getBounds(), state.input.isVariable()
+	}
+	return result
 }
 
 // Detect sends pictures of one input size together, as far as the model takes batches.
@@ -185,36 +190,55 @@ func (m *Model) runBatch(ctx context.Context, state *modelState, batch []task) e
 		return fmt.Errorf("none of the %d outputs fits the model's format: check --inference-format", len(outputs))
 	}
 	objects, err := known.decode(decoding)
+	if err != nil {
+		return err
+	}
+	classCount := len(state.Labels)
+	if known.countClasses != nil {
+		classCount = known.countClasses(decoding)
+	}
+	labels, err := m.getLabels(state, classCount)
+	if err != nil {
+		return err
+	}
+	state.classCount.Store(int64(classCount))
 	for index, next := range batch {
-		next.result.Detections = m.makeDetections(state, next.input, areas[index],
+		if err := cluster.CheckClasses(next.input.Options.Classes, classCount); err != nil {
+			next.result.Err = fmt.Errorf("detection.classes: %w", err)
+			continue
+		}
+		next.result.Detections = makeDetections(labels, next.input, areas[index],
 			slices.DeleteFunc(slices.Clone(objects), func(found object) bool { return found.pictureIndex != index }))
 	}
-	return err
+	return nil
 }
 
 func getMinConfidence(input *detector.Input) float64 {
 	return cmp.Or(input.Options.MinConfidence, tracking.DefaultMinConfidence)
 }
 
-func (m *Model) getLabels(state *modelState, classCount int) []string {
+// getLabels refuses configured labels that belong to another model, since person would then name the wrong class or none.
+// classCount is zero if it is unknown.
+func (m *Model) getLabels(state *modelState, classCount int) ([]string, error) {
+	configured, known := m.layout.Labels, state.Labels
+	if len(known) == 0 && classCount == len(cocoLabels) {
+		known = cocoLabels
+	}
 	switch {
-	case len(m.layout.Labels) > 0:
-		return m.layout.Labels
-	case len(state.Labels) == 0 && classCount == len(cocoLabels):
-		return cocoLabels
+	case len(configured) == 0:
+		return known, nil
+	case classCount == 0 || len(configured) == classCount || len(configured) < len(known) && slices.Equal(configured, known[:len(configured)]):
+		return configured, nil
 	default:
-		return state.Labels
+		return nil, fmt.Errorf("--inference-labels has %d names, and the model has %d classes: give one name for each class, "+
+			"in the model's order", len(configured), classCount)
 	}
 }
 
 // makeDetections returns one detection for each zone in which an object of interest stands. area is the
 // picture's part of the input.
-func (m *Model) makeDetections(state *modelState, input *detector.Input, area image.Rectangle,
-	objects []object) (detections []detector.Detection) {
-	if len(objects) == 0 {
-		return nil
-	}
-	labels, classes := m.getLabels(state, objects[0].classCount), input.Options.Classes
+func makeDetections(labels []string, input *detector.Input, area image.Rectangle, objects []object) (detections []detector.Detection) {
+	classes := input.Options.Classes
 	if person := slices.Index(labels, personLabel); len(classes) == 0 && person >= 0 {
 		classes = []int{person}
 	}

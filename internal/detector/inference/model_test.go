@@ -331,6 +331,21 @@ func TestEveryClassOfAModelWithoutLabelsOrClassCountAlerts(t *testing.T) {
 	}
 }
 
+func TestLabelsAndClassesThatTheModelLacksAreRefused(t *testing.T) {
+	detectClasses := func(labels []string, classes ...int) []detector.Result {
+		inputs := []detector.Input{makeRedInput(), makeRedInput()}
+		inputs[0].Options.Classes = classes
+		return (&fakeServer{outputs: []Tensor{yoloxOutput}}).start(t, Layout{Labels: labels}).Detect(t.Context(), inputs)
+	}
+	for _, labels := range [][]string{{"car", personLabel}, append(slices.Repeat([]string{"car"}, 80), personLabel)} {
+		require.ErrorContains(t, detectClasses(labels)[0].Err, "the model has 80 classes")
+	}
+	require.Len(t, detectClasses(cocoLabels[:2], 0, 79)[0].Detections, 1)
+	results := detectClasses(nil, 0, 80)
+	require.ErrorContains(t, results[0].Err, "no class 80: use the indexes 0 to 79")
+	require.Len(t, results[1].Detections, 1, "another camera of the batch")
+}
+
 func TestModelThatIsReplacedWithoutErrorIsIdentifiedAgain(t *testing.T) {
 	outputs := []Tensor{yoloxOutput, yolov5Output, yolov8Output, suppressedOutput}
 	for _, before := range outputs {

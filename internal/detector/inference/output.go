@@ -21,7 +21,7 @@ const (
 type object struct {
 	pictureIndex int
 	class        int
-	classCount   int // zero if the output does not show it, which means that it is suppressed already
+	isSuppressed bool // by the model
 	confidence   float64
 	box          detector.Box
 }
@@ -33,7 +33,7 @@ type decoderInput struct {
 	inputSize     image.Point
 	minConfidence float32
 	labelCount    int
-	// configuredLabelCount is that of --inference-labels, which can name only the first classes.
+	// configuredLabelCount is that of --inference-labels, which can name only the first of known classes.
 	configuredLabelCount int
 }
 
@@ -65,6 +65,14 @@ func (in decoderInput) newLayoutError(reason string) error {
 // isProbability allows for the rounding of a sigmoid.
 func isProbability(value float32) bool { return value > -0.001 && value < 1.001 }
 
+func countScoredClasses(in decoderInput) int { return in.outputs[0].Shape[2] - 5 }
+
+// countYOLOv8Classes omits the further rows of a pose or segmentation model.
+func countYOLOv8Classes(in decoderInput) int {
+	rowCount := in.outputs[0].Shape[1]
+	return min(rowCount-4, cmp.Or(in.labelCount, rowCount))
+}
+
 // decodeScoredRows reads rows of a box, an objectness and one score per class.
 func decodeScoredRows(in decoderInput, makeBox func(rowIndex int, row []float32) detector.Box) ([]object, error) {
 	output, err := in.getRows(6)
@@ -84,7 +92,7 @@ func decodeScoredRows(in decoderInput, makeBox func(rowIndex int, row []float32)
 		for class, score := range row[5:] {
 			if row[4]*score >= in.minConfidence {
 				objects = append(objects,
-					object{index / rowCount, class, columnCount - 5, float64(row[4] * score), makeBox(index%rowCount, row)})
+					object{index / rowCount, class, false, float64(row[4] * score), makeBox(index%rowCount, row)})
 			}
 		}
 	}
@@ -138,8 +146,7 @@ func decodeYOLOv8(in decoderInput) (objects []object, err error) {
 	if output.Shape[0] != in.pictureCount || rowCount <= 4 || boxCount < CountGridCells(in.inputSize) {
 		return nil, in.newLayoutError(fmt.Sprintf("expected [%d,4+C,%d]", in.pictureCount, CountGridCells(in.inputSize)))
 	}
-	// The further rows of a pose or segmentation model are not classes.
-	classCount := min(rowCount-4, cmp.Or(in.labelCount, rowCount))
+	classCount := countYOLOv8Classes(in)
 	for picture := range in.pictureCount {
 		values := output.Values[picture*rowCount*boxCount:]
 		for offset, score := range values[4*boxCount : (4+classCount)*boxCount] {
@@ -149,7 +156,7 @@ func decodeYOLOv8(in decoderInput) (objects []object, err error) {
 			if score >= in.minConfidence {
 				column := values[offset%boxCount:]
 				objects = append(objects, object{
-					picture, offset / boxCount, classCount, float64(score),
+					picture, offset / boxCount, false, float64(score),
 					makeCenteredBox(column[0], column[boxCount], column[2*boxCount], column[3*boxCount]),
 				})
 			}
@@ -170,7 +177,7 @@ func decodeSuppressedYOLO(in decoderInput) (objects []object, err error) {
 			return nil, newAmbiguityError(output)
 		}
 		objects = append(objects, object{
-			pictureIndex: len(objects) / output.Shape[1], class: int(row[5]), confidence: float64(row[4]),
+			pictureIndex: len(objects) / output.Shape[1], class: int(row[5]), confidence: float64(row[4]), isSuppressed: true,
 			box: makeCornerBox(row[0], row[1], row[2], row[3], image.Pt(1, 1)),
 		})
 	}
@@ -187,7 +194,7 @@ func decodeSSD(in decoderInput) (objects []object, err error) {
 			return nil, in.newLayoutError(fmt.Sprintf("it names picture index %v in a batch of %d", row[0], in.pictureCount))
 		}
 		objects = append(objects, object{
-			pictureIndex: int(row[0]), class: int(row[1]), confidence: float64(row[2]),
+			pictureIndex: int(row[0]), class: int(row[1]), confidence: float64(row[2]), isSuppressed: true,
 			box: makeCornerBox(row[3], row[4], row[5], row[6], in.inputSize),
 		})
 	}
@@ -208,7 +215,7 @@ func decodeTensorFlow(in decoderInput) (objects []object, err error) {
 		box := boxes[4*index:]
 		objects = append(objects, object{
 			pictureIndex: index / (len(scores) / in.pictureCount), class: int(classes[index]), confidence: float64(score),
-			box: makeCornerBox(box[1], box[0], box[3], box[2], in.inputSize),
+			box: makeCornerBox(box[1], box[0], box[3], box[2], in.inputSize), isSuppressed: true,
 		})
 	}
 	return objects, nil
@@ -218,7 +225,7 @@ func decodeTensorFlow(in decoderInput) (objects []object, err error) {
 func suppressOverlaps(objects []object) (kept []object) {
 	slices.SortStableFunc(objects, func(a, b object) int { return cmp.Compare(b.confidence, a.confidence) })
 	for _, candidate := range objects[:min(len(objects), maxCandidateCount)] {
-		if candidate.classCount == 0 || !slices.ContainsFunc(kept, func(other object) bool {
+		if candidate.isSuppressed || !slices.ContainsFunc(kept, func(other object) bool {
 			intersection := candidate.box.ComputeIntersection(other.box)
 			return other.class == candidate.class &&
 				intersection > maxIoU*(candidate.box.GetArea()+other.box.GetArea()-intersection)

@@ -3,6 +3,7 @@
 package detect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -106,7 +107,10 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	for isRunning := true; isRunning; isRunning = tick.Sleep(ctx, viewCheckInterval) {
 		next := capacity
 		if models.applyClusterModel(ctx, control) {
-			next.FramesPerSecond = config.getCapacityFPS(env.Config, models.GetPictureFormat())
+			next.FramesPerSecond, next.ClassCount = config.getCapacityFPS(env.Config, models.GetPictureFormat()), 0
+		}
+		if control.HasClusterVersion(cluster.FormatVersion3) { // A model server's count is unknown after each failure.
+			next.ClassCount = cmp.Or(models.GetPictureFormat().ClassCount, next.ClassCount)
 		}
 		next.HasModel = (own.ModelFile != "" || own.URL != "") && control.HasClusterVersion(cluster.FormatVersion3)
 		if next != capacity {

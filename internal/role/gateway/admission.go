@@ -190,7 +190,7 @@ func (s *cameraService) prepareCameraChecks(call *request, items []api.CameraInp
 		}
 	}
 	names := &cameraNames{cameras: s.cameras.List(), requestedSites: make(map[string]string, len(items))}
-	names.hasModel = s.control.HasModel()
+	names.hasModel, names.classCount = s.control.HasModel(), s.control.GetClassCount()
 	for _, item := range items {
 		names.requestedSites[item.ID] = strings.TrimSpace(item.Site)
 	}
@@ -213,6 +213,7 @@ func (s *cameraService) prepareCameraPut(call *request, input api.CameraInput, p
 		input.Detector = string(cameraspec.ChooseDefaultDetector(stored.Spec.Detector, names.hasModel))
 	}
 	spec, fieldErrors := cameraspec.Parse(input, stored.Spec)
+	fieldErrors = append(fieldErrors, cameraspec.CheckClasses(spec, stored.Spec, names.classCount)...)
 	if len(fieldErrors) > 0 {
 		return controlclient.CameraPut{}, newFieldsProblem(http.StatusUnprocessableEntity, fieldErrors)
 	}

@@ -31,8 +31,10 @@ func (s spellings) checkName(location, name string) error {
 
 // cameraNames checks the IDs and the sites of the cameras in one request.
 type cameraNames struct {
-	hasModel bool // read once for a batch
-	cameras  []cluster.Camera
+	// hasModel and classCount are read once for a batch.
+	hasModel   bool
+	classCount int
+	cameras    []cluster.Camera
 	// requestedSites is by camera ID. A site that all its cameras leave is not in use, so one request can rename it.
 	requestedSites map[string]string
 	ids, sites     spellings

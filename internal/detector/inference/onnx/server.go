@@ -27,7 +27,7 @@ func Serve(modelPath, libraryPath string) error {
 		format := model.GetPictureFormat()
 		reply := inference.Reply{
 			Detections: result.Detections, PictureBounds: [2]int{format.Bounds.X, format.Bounds.Y}, TakesMosaics: format.TakesMosaics,
-			CPUTime: companion.ReadCPUTime() - start,
+			CPUTime: companion.ReadCPUTime() - start, ClassCount: format.ClassCount,
 		}
 		if result.Err != nil {
 			reply.Error = strings.ToValidUTF8(result.Err.Error(), "?")

@@ -198,6 +198,11 @@ func (d *Dispatcher) GetReport() *cluster.AnalysisReport {
 		if lane.alerts.isOwner && lane.camera.Spec.Detector == cluster.DetectorMotion {
 			report.MotionLaneCount++
 		}
+		if lane.alerts.isOwner && lane.detectorError != "" && lane.getSilence() < receiveTimeout && lane.getFrameAge() >= maxHealthyFrameAge {
+			if report.FailedLaneCount++; report.FailedCamera == "" || lane.camera.ID < report.FailedCamera {
+				report.FailedCamera, report.DetectorError = lane.camera.ID, lane.detectorError
+			}
+		}
 		if lane.hasDemand(now) {
 			report.LaneCounts[lane.camera.Spec.Priority]++
 		}

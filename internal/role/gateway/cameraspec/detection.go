@@ -3,6 +3,7 @@ package cameraspec
 import (
 	"cmp"
 	"reflect"
+	"slices"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster"
@@ -14,6 +15,17 @@ func ChooseDefaultDetector(stored cluster.Detector, hasModel bool) cluster.Detec
 		return cmp.Or(stored, cluster.DetectorInference)
 	}
 	return cmp.Or(stored, cluster.DetectorMotion)
+}
+
+// CheckClasses refuses classes that a model with classCount classes lacks. A camera whose classes a later model lacks can
+// still be edited; its analysis state names them.
+func CheckClasses(spec, stored cluster.CameraSpec, classCount int) []api.FieldError {
+	classes := spec.Detection.Classes
+	err := cluster.CheckClasses(classes, classCount)
+	if err == nil || spec.Detector != cluster.DetectorInference || stored.Detector == spec.Detector && slices.Equal(classes, stored.Detection.Classes) {
+		return nil
+	}
+	return []api.FieldError{{Location: "body.detection.classes", Value: classes, Message: err.Error()}}
 }
 
 func (p *parser) parseDetection(input api.DetectionOptions) cluster.DetectionOptions {

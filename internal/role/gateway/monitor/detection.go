@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 )
 
@@ -15,10 +16,14 @@ const (
 
 // listDetectionWarnings returns what the running capture and detect nodes report about analysis.
 func listDetectionWarnings(nodes []controlclient.NodeStatus) (warnings []controlclient.Warning) {
-	shedCount, motionCount := 0, 0
+	shedCount, motionCount, failedCount := 0, 0, 0
+	var failed *cluster.AnalysisReport
 	for _, node := range nodes {
 		if report := node.Report.Analysis; node.Alive && report != nil {
 			shedCount, motionCount = shedCount+report.ShedLaneCount, motionCount+report.MotionLaneCount
+			if failedCount += report.FailedLaneCount; report.FailedLaneCount > 0 && failed == nil {
+				failed = report
+			}
 		}
 		if report := node.Report.Detect; node.Alive && report != nil && report.ModelError != "" {
 			warnings = append(warnings, controlclient.Warning{
@@ -26,6 +31,12 @@ func listDetectionWarnings(nodes []controlclient.NodeStatus) (warnings []control
 				Message: fmt.Sprintf("%s cannot load the cluster's model: %s", node.Node.Name, report.ModelError),
 			})
 		}
+	}
+	if failed != nil {
+		warnings = append(warnings, controlclient.Warning{
+			Code:    "detector_failed",
+			Message: fmt.Sprintf("%d cameras raise no alerts, such as %s: %s", failedCount, failed.FailedCamera, failed.DetectorError),
+		})
 	}
 	if shedCount > 0 {
 		warnings = append(warnings, controlclient.Warning{

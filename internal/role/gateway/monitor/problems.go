@@ -52,9 +52,11 @@ func listProblems(warnings []controlclient.Warning, status api.Status) []api.Hea
 					node.Name))
 		}
 	}
-	if status.SamplingFPS < cluster.MaxSamplingFPS {
+	// Detect nodes without any capacity are not overloaded: they fail, hang or are down, which other problems say.
+	hasCapacity := slices.ContainsFunc(status.Nodes, func(node api.Node) bool { return node.Detect != nil && node.Detect.CapacityFPS > 0 })
+	if status.SamplingFPS < cluster.MaxSamplingFPS && hasCapacity {
 		addProblem(kindDetectionOverload, "",
-			fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes, or see `faircam model show` if they lack a model", status.SamplingFPS))
+			fmt.Sprintf("cameras of normal priority are sampled at %.1f fps: add detect nodes", status.SamplingFPS))
 	}
 	return problems
 }
