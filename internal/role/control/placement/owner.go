@@ -12,9 +12,13 @@ const balanceTolerance = 0.1
 
 // GetSaturation returns the declared resource of a capture node of which demand uses the largest share.
 func GetSaturation(node *cluster.Node, demand Demand) (saturation float64, resourceName string) {
+	return computeSaturation(node.Capacity, demand)
+}
+
+func computeSaturation(capacity cluster.Capacity, demand Demand) (saturation float64, resourceName string) {
 	for index := range resources {
 		if resource := &resources[index]; resource.role == cluster.RoleCapture {
-			if supply := resource.getSupply(node.Capacity); supply > 0 && resource.getUsage(demand, storageSettings{}) > saturation*supply {
+			if supply := resource.getSupply(capacity); supply > 0 && resource.getUsage(demand, storageSettings{}) > saturation*supply {
 				saturation, resourceName = resource.getUsage(demand, storageSettings{})/supply, resource.name
 			}
 		}
@@ -23,9 +27,12 @@ func GetSaturation(node *cluster.Node, demand Demand) (saturation float64, resou
 }
 
 // GetUtilization returns the measure by which capture nodes are balanced. Unlike GetSaturation, it also grows
-// with demand on a node that declares no limit.
+// with demand on a node that declares no limit. It ignores Capacity.CoresPerSubstream, which describes the node's current
+// cameras and changes at different times on equal nodes (journal/bugs/measurement-moves-cameras.md).
 func GetUtilization(node *cluster.Node, demand Demand) float64 {
-	saturation, _ := GetSaturation(node, demand)
+	capacity := node.Capacity
+	capacity.CoresPerSubstream = 0
+	saturation, _ := computeSaturation(capacity, demand)
 	return max(saturation, float64(demand.MainBytesPerSecond)/ingestBytesPerCore/getWeight(node))
 }
 

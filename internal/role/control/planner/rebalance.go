@@ -22,6 +22,18 @@ func (p *projection) computeUtilization(c *camera, sign int64) float64 {
 	return placement.GetUtilization(&p.Node, p.projectedDemand.Add(c.demand, sign))
 }
 
+func (p *projection) computeSaturation(c *camera, sign int64) float64 {
+	saturation, _ := placement.GetSaturation(&p.Node, p.projectedDemand.Add(c.demand, sign))
+	return saturation
+}
+
+// improvesBalance reports whether c should move from source to p. The measured cost of decoding starts no move, but
+// prevents one that would use the reserve of a node whose cameras are expensive.
+func (p *projection) improvesBalance(c *camera, source *projection) bool {
+	return p.computeUtilization(c, 1) <= source.computeUtilization(c, -1) &&
+		p.computeSaturation(c, 1) <= max(placement.MaxCaptureShare, source.computeSaturation(c, -1))
+}
+
 func (p *projection) addCamera(c *camera, sign int64) {
 	if p != nil {
 		p.projectedUtilization = p.computeUtilization(c, sign)
@@ -88,7 +100,7 @@ func (s *State) chooseRefill(target *projection, ascending []*projection) (best 
 		}
 		var bestGain float64
 		for _, c := range source.cameras {
-			if target.computeUtilization(c, 1) > source.computeUtilization(c, -1) {
+			if !target.improvesBalance(c, source) {
 				continue
 			}
 			isBalanced = false
