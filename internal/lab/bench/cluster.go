@@ -83,12 +83,12 @@ func (c *Command) startLocalCluster(ctx context.Context, t *testCluster, plan *s
 	}
 	options := launcher.Options{
 		Executable: c.Executable, DataDir: directory, DiskQuota: quota, Retention: settings.Retention,
-		Scheduler: c.Scheduler, CostScale: settings.CostScale, EnableFaultInjection: true,
+		Scheduler: c.Scheduler, CostScale: settings.CostScale, EnableFaultInjection: true, CellName: plan.CellName,
 	}
 	for _, member := range plan.Nodes {
 		spec := launcher.NodeSpec{
 			Name: member.Name, Role: member.Role, Machine: member.Machine, FailureDomain: member.Domain,
-			Args: settings.Arguments[member.Role],
+			Args: slices.Concat(settings.Arguments[member.Role], member.Arguments),
 		}
 		for _, other := range plan.Nodes {
 			if member.SharesProcess && other.Machine == member.Machine && other.Role == cluster.RoleCapture &&

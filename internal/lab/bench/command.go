@@ -30,6 +30,7 @@ type Command struct {
 	Plot              string           `type:"path" help:"Write an SVG plot over time to this file."`
 	PlotWith          []string         `type:"existingfile" help:"Reports of other runs of the scenario to draw in the plot."`
 	Cameras           *int             `help:"Override the scenario's camera count."`
+	Cells             *int             `help:"Override the scenario's cell count."`
 	Seed              *uint64          `help:"Override the scenario's seed."`
 	ChaosCount        *int             `help:"Override the scenario's number of random faults."`
 	Scheduler         fairqueue.Policy `default:"drr" enum:"drr,fifo" help:"Scheduling policy of the local cluster. fifo is the experimental control."`
@@ -57,6 +58,7 @@ type Command struct {
 	ConsoleShardCount int               `group:"Attached runs" help:"Number of shards, the last ones, that run all alert consumers and playbacks and verify no camera. Default: every shard does both."`
 	ShardIndex        int               `group:"Attached runs" help:"Index of this shard. Shard 0 is the coordinator."`
 	Coordinator       string            `group:"Attached runs" placeholder:"HOST:PORT" help:"Address on which shard 0 listens and to which the other shards connect."`
+	LinkAddress       string            `group:"Attached runs" placeholder:"HOST:PORT" help:"With cells, where the hub reaches this shard: the first of a port for each gateway of its cells, or for the webhook."`
 
 	// Executable is the faircam program that runs the nodes. The default is this process's.
 	Executable string `kong:"-"`
@@ -82,7 +84,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.ShardIndex > 0 {
+	if c.ShardIndex > 0 && plan.Hub == nil {
 		return c.runRemoteShard(ctx, plan)
 	}
 	if c.LoadRun != "" {
@@ -140,6 +142,7 @@ func (c *Command) loadPlan() (*scenario.Plan, error) {
 		return nil, err
 	}
 	s.Cameras.Count = *cmp.Or(c.Cameras, &s.Cameras.Count)
+	s.Cells.Count = *cmp.Or(c.Cells, &s.Cells.Count)
 	s.Seed = *cmp.Or(c.Seed, &s.Seed)
 	s.Chaos.Count = *cmp.Or(c.ChaosCount, &s.Chaos.Count)
 	plan, err := scenario.Expand(s)

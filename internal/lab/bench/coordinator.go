@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/lab/checker"
+	"github.com/faircam/faircam/internal/lab/emulation"
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
@@ -48,10 +49,15 @@ type coordinator struct {
 	simulators *simulatorPool
 	shards     *shardServer
 	schedule   schedule
+	// link is nil unless the cluster is a cell.
+	link *emulation.WideAreaLink
 }
 
 // performRun publishes the report before it cleans up, so that a slow cleanup cannot delay it.
 func (c *Command) performRun(ctx context.Context, plan *scenario.Plan, directory string) error {
+	if plan.Hub != nil {
+		return c.performCellRun(ctx, plan, directory)
+	}
 	r := &coordinator{Command: c, plan: plan}
 	var err error
 	if r.shards, err = c.startShardServer(plan); err != nil {

@@ -41,6 +41,9 @@ type runRecord struct {
 	SimulatorDelays                  []simulatorDelay
 	Processes                        []processHistory
 	StepMeasures                     map[string]checker.Measures
+	// In a run with cells, Hub and Cells replace the observations and Share.
+	Hub   *checker.HubObservations
+	Cells []checker.Cell
 	// Errors are the reasons for which the run is invalid.
 	Errors []string
 }
@@ -116,6 +119,9 @@ func writeOutput(path string, write func(io.Writer) error) error {
 }
 
 func (r *runRecord) evaluateRun() checker.Result {
+	if r.Hub != nil {
+		return checker.ConcludeCells(&r.Truth, r.Cells, r.Hub)
+	}
 	shares := []*checker.Share{checker.EvaluateShare(&r.Truth, r.Observations)}
 	if r.Share != nil {
 		shares = append(shares, r.Share)

@@ -87,6 +87,7 @@ type shardResult struct {
 	ClockOffsets []clockOffset
 	// Observations is nil unless the coordinator asked for them.
 	Observations *checker.Observations
+	Cells        []cellResult
 }
 
 func (c *Command) newShard(plan *scenario.Plan, target *testCluster, times schedule, cameraIndexes [][]int) *shard {

@@ -43,6 +43,7 @@ func writeSummary(output io.Writer, r *Report) {
 			cmp.Or(p.WorstCamera, "none"), p.WorstSeconds)
 	}
 	writeFaults(table, r.Faults)
+	writeHubMeasures(table, r)
 	writePhases(table, r.Phases)
 	writeMachines(table, r.Machines)
 	writeShards(table, r.Shards)

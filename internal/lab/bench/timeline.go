@@ -121,6 +121,9 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 	for _, member := range nodes {
 		fault.Nodes, names = append(fault.Nodes, describeNode(member)), append(names, member.Name)
 	}
+	if step.Fault == scenario.Observe {
+		return nil
+	}
 	t.logger.Info("timeline entry", "at", step.At, "name", step.Name, "fault", step.Fault, "nodes", names, "camera_count",
 		len(step.CameraIndexes))
 	switch {
@@ -151,6 +154,8 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 	switch step.Fault.Category() {
 	case scenario.CategoryProcess:
 		err = t.performProcessFault(ctx, step, nodes)
+	case scenario.CategoryCell:
+		err = t.performCellFault(ctx, step)
 	case scenario.CategoryMachine:
 		err = t.performMachineFault(ctx, step, nodes)
 	default:

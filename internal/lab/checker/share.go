@@ -59,6 +59,10 @@ func EvaluateShare(truth *Truth, observations *Observations) *Share {
 
 // Conclude combines the shares of a run into its verdict. A camera that is in no share has recorded nothing.
 func Conclude(truth *Truth, shares ...*Share) Result {
+	return evaluateShares(truth, shares...).buildResult()
+}
+
+func evaluateShares(truth *Truth, shares ...*Share) *evaluation {
 	total := MergeShares(shares...)
 	e := newEvaluation(truth, &total.Observations)
 	e.merge(&total.Tally)
@@ -70,7 +74,7 @@ func Conclude(truth *Truth, shares ...*Share) Result {
 		e.evaluateFrameCounts(camera)
 	}
 	e.evaluateAlerts()
-	return e.buildResult()
+	return e
 }
 
 // Evaluate compares all the observations of a run with truth.

@@ -61,6 +61,8 @@ var promises = map[Kind]string{
 	FramesLost: "P5", UnclearRefusal: "P5",
 	UnprovedJoin: "P2", CongestionBlamedOnMove: "P2", LateWithoutRTCP: "P2", StandbySecondAlert: "P3",
 	OneSessionMove: "P5", LoginBackoff: "P5",
+	LateAtHub: "P3", NotDeliveredAtHub: "P3", NotStoredAtHub: "P3", NotSentToWebhook: "P3", WrongCellState: "P3",
+	WrongCompletionTime: "P3",
 }
 
 // Violation is one broken promise.

@@ -31,6 +31,10 @@ type Plan struct {
 	Nodes    []Node
 	Cameras  []Camera
 	Steps    []Step // in order of At
+	// Hub and Cells are the plans of the clusters of a scenario with cells. CellName is set in those of Cells.
+	Hub      *Plan
+	Cells    []*Plan
+	CellName string
 }
 
 // Node is one process of a local cluster.
@@ -41,6 +45,8 @@ type Node struct {
 	Domain        string
 	Cores         int
 	SharesProcess bool
+	// Arguments follow those of Cluster.Arguments.
+	Arguments []string
 }
 
 // Camera is one simulated camera.
@@ -76,6 +82,7 @@ func Expand(s Scenario) (*Plan, error) {
 	if err := validatePlan(plan); err != nil {
 		return nil, err
 	}
+	plan.expandCells(slices.Concat(s.Timeline, random))
 	return plan, nil
 }
 
@@ -91,6 +98,9 @@ func listNodes(groups []MachineGroup) []Node {
 					Name: name, Role: role, Machine: fmt.Sprintf("machine-%d", machineCount), Domain: group.Domain, Cores: group.Cores,
 					SharesProcess: group.SharedProcess,
 				})
+				if group.Witness && role == cluster.RoleRecord {
+					nodes[len(nodes)-1].Arguments = []string{"--witness"}
+				}
 				roleCounts[role]++
 			}
 			machineCount++

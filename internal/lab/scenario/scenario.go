@@ -26,6 +26,7 @@ type Scenario struct {
 	Seed        uint64        `yaml:"seed"`
 	Duration    time.Duration `yaml:"duration"`
 	Cluster     Cluster       `yaml:"cluster"`
+	Cells       Cells         `yaml:"cells"`
 	Cameras     Cameras       `yaml:"cameras"`
 	Readers     Readers       `yaml:"readers"`
 	Timeline    []Entry       `yaml:"timeline"`
@@ -56,6 +57,8 @@ type MachineGroup struct {
 	// SharedProcess runs each machine's record and detect nodes in its capture node's process. A fault that ends or pauses
 	// one of them then affects all three.
 	SharedProcess bool `yaml:"shared_process"`
+	// Witness starts the record nodes with --witness.
+	Witness bool `yaml:"witness"`
 }
 
 // Cameras describes the simulated cameras.

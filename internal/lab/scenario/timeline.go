@@ -15,6 +15,9 @@ type Entry struct {
 	Duration time.Duration  `yaml:"duration"`
 	Cameras  CameraSelector `yaml:"cameras"`
 	Nodes    NodeSelector   `yaml:"nodes"`
+	// Cells chooses the cells in each of which the fault occurs. With Hub it occurs at the hub, whose clients read those cells.
+	Cells CellSelector `yaml:"cells"`
+	Hub   bool         `yaml:"hub"`
 	// Consoles applies a link fault to the first console machine instead of Nodes.
 	Consoles bool `yaml:"consoles"`
 	// Silent also disconnects the whole machines of a kill, power_loss or pause, as the loss of their power does.
@@ -32,13 +35,13 @@ type Entry struct {
 	Tolerance time.Duration `yaml:"tolerance"`
 
 	Factor    float64       `yaml:"factor"`     // camera faults, slow_detector, lossy_link
-	Count     int           `yaml:"count"`      // reader faults, offer_cameras, flip_bit
+	Count     int           `yaml:"count"`      // reader faults, offer_cameras, flip_bit, alert_backlog
 	Spread    time.Duration `yaml:"spread"`     // camera faults end uniformly within this time
 	Step      time.Duration `yaml:"step"`       // camera_clock_step, clock_step
 	SyncDelay time.Duration `yaml:"sync_delay"` // slow_disk
 	Pattern   string        `yaml:"pattern"`    // slow_disk
 	IOPS      int           `yaml:"iops"`       // limit_iops
-	Mbps      int           `yaml:"mbps"`       // limit_uplink, limit_link
+	Mbps      int           `yaml:"mbps"`       // limit_uplink, limit_link, limit_cell_link
 	Cores     float64       `yaml:"cores"`      // limit_cpu
 	Direction string        `yaml:"direction"`  // partition, link faults
 	Peers     PeerSelector  `yaml:"peers"`      // partition
@@ -145,6 +148,10 @@ const (
 	LossyLink Fault = "lossy_link"
 	LimitCPU  Fault = "limit_cpu"
 
+	CutCell       Fault = "cut_cell"
+	LimitCellLink Fault = "limit_cell_link"
+	AlertBacklog  Fault = "alert_backlog"
+
 	SlowDisk  Fault = "slow_disk"
 	HangDisk  Fault = "hang_disk"
 	SyncError Fault = "sync_error"
@@ -177,6 +184,7 @@ const (
 	CategoryDisk                         // injected into a record node
 	CategoryDetector                     // injected into a detect node
 	CategoryClient                       // performed through the public API
+	CategoryCell                         // acts on a cell as a whole
 )
 
 var categories = map[Fault]Category{
@@ -193,6 +201,8 @@ var categories = map[Fault]Category{
 	OldDisk: CategoryProcess, EmptyDisk: CategoryProcess, RollingRestart: CategoryProcess, ColdRestart: CategoryProcess,
 
 	Partition: CategoryNode, LimitUplink: CategoryNode, Drain: CategoryNode, ClockStep: CategoryNode,
+
+	CutCell: CategoryCell, LimitCellLink: CategoryCell, AlertBacklog: CategoryCell,
 
 	SlowDisk: CategoryDisk, HangDisk: CategoryDisk, SyncError: CategoryDisk, FullDisk: CategoryDisk,
 	LimitIOPS: CategoryDisk, FlipBit: CategoryDisk,
@@ -212,7 +222,7 @@ func (f Fault) IsLinkFault() bool { return f == LimitLink || f == LossyLink }
 
 // TargetsNodes reports whether the fault uses Entry.Nodes.
 func (f Fault) TargetsNodes() bool {
-	return f.Category() != CategoryCamera && f.Category() != CategoryClient
+	return f.Category() != CategoryCamera && f.Category() != CategoryClient && f.Category() != CategoryCell
 }
 
 // getRequiredRole returns the only role that the entry can act on, or "" when any role will do.

@@ -58,7 +58,8 @@ func checkOptionalChoice[T ~string](l *errorList, field string, value T, choices
 
 func validateScenario(s Scenario) error {
 	l := &errorList{}
-	checkCluster(l, s.Cluster)
+	checkCluster(l, "cluster.", s.Cluster, roles...)
+	checkCells(l, s)
 	checkRange(l, "cameras.count", s.Cameras.Count, 1, maxCameraCount)
 	checkRange(l, "cameras.per_site", s.Cameras.PerSite, 1, maxCameraCount)
 	checkRange(l, "the length of cameras.classes", len(s.Cameras.Classes), 1, maxClassCount)
@@ -86,18 +87,18 @@ func validateScenario(s Scenario) error {
 	return errors.Join(*l...)
 }
 
-func checkCluster(l *errorList, c Cluster) {
-	checkRange(l, "cluster.cost_scale", c.CostScale, 0, 100)
-	checkRange(l, "cluster.retention", c.Retention, 15*time.Second, 366*24*time.Hour)
+func checkCluster(l *errorList, field string, c Cluster, requiredRoles ...cluster.Role) {
+	checkRange(l, field+"cost_scale", c.CostScale, 0, 100)
+	checkRange(l, field+"retention", c.Retention, 15*time.Second, 366*24*time.Hour)
 	if _, err := humanize.ParseBytes(cmp.Or(c.DiskQuota, "0")); err != nil {
-		l.addf("cluster.disk_quota is %q: use a size such as 20GB", c.DiskQuota)
+		l.addf("%sdisk_quota is %q: use a size such as 20GB", field, c.DiskQuota)
 	}
 	for role := range c.Arguments {
-		checkChoice(l, "a key of cluster.arguments", role, roles...)
+		checkChoice(l, "a key of "+field+"arguments", role, roles...)
 	}
 	roleCounts, nodeCount := map[cluster.Role]int{}, 0
 	for index, group := range c.Machines {
-		prefix := fmt.Sprintf("cluster.machines[%d].", index)
+		prefix := fmt.Sprintf("%smachines[%d].", field, index)
 		checkRange(l, prefix+"count", group.Count, 1, maxNodeCount)
 		checkRange(l, prefix+"cores", group.Cores, 0, maxCoreCount)
 		for _, role := range group.Roles {
@@ -106,10 +107,10 @@ func checkCluster(l *errorList, c Cluster) {
 			nodeCount += group.Count
 		}
 	}
-	checkRange(l, "the node count of cluster.machines", nodeCount, 1, maxNodeCount)
-	for _, role := range roles {
+	checkRange(l, "the node count of "+field+"machines", nodeCount, 1, maxNodeCount)
+	for _, role := range requiredRoles {
 		if roleCounts[role] == 0 {
-			l.addf("cluster.machines has no %s node: add the role to a machine group", role)
+			l.addf("%smachines has no %s node: add the role to a machine group", field, role)
 		}
 	}
 }
@@ -161,7 +162,11 @@ func checkEntry(l *errorList, prefix string, e Entry, classNames []string) {
 	checkRange(l, prefix+"spread", e.Spread, 0, time.Hour)
 	checkRange(l, prefix+"tolerance", e.Tolerance, 0, time.Minute)
 	checkRange(l, prefix+"factor", e.Factor, 0, 100)
-	checkRange(l, prefix+"count", e.Count, 1, maxReaderCount)
+	maxCount := maxReaderCount
+	if e.Fault == AlertBacklog {
+		maxCount = maxBacklogCount
+	}
+	checkRange(l, prefix+"count", e.Count, 1, maxCount)
 	checkRange(l, prefix+"sync_delay", e.SyncDelay, 0, time.Hour)
 	checkRange(l, prefix+"mbps", e.Mbps, 1, 1_000_000)
 	checkRange(l, prefix+"iops", e.IOPS, 1, 1_000_000)

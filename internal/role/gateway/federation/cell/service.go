@@ -85,6 +85,7 @@ func NewService(options Options) *Service {
 		enrollmentLimiter: rate.NewLimiter(maxEnrollmentsPerSecond, maxEnrollmentsPerSecond),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	node.RegisterFault(s.env, AlertFault, s.publishOldAlerts)
 	for pattern, serve := range map[string]handler{
 		"POST " + federation.EnrollPath:  s.serveEnrollment,
 		"POST " + federation.SummaryPath: s.requireHub(s.serveSummary),
