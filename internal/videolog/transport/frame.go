@@ -9,11 +9,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -27,10 +24,9 @@ const (
 	frameWithSegment    byte = 2
 
 	sizeFieldLength = 4
+	// maxRetainedMessages bounds the storage that a connection keeps for its next frame.
+	maxRetainedMessages = 64
 )
-
-// The options are constant and valid, so DecMode cannot fail.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: protocol.MaxListedHeaders, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 // message is a request or a response with the ID of its call.
 type message[T any] struct {
@@ -39,21 +35,21 @@ type message[T any] struct {
 	Value T
 }
 
-// parseFrame decodes a frame. If it returns a segment, that has taken over the reference to payload.
-func parseFrame[T any](kind byte, payload *bufferpool.Buffer) ([]message[T], segment.Segment, error) {
+// parseFrame appends a frame's messages to the empty slice messages. If it returns a segment, that has taken over the
+// reference to payload.
+func parseFrame[T any](kind byte, payload *bufferpool.Buffer, messages []message[T]) ([]message[T], segment.Segment, error) {
 	data := payload.Bytes
 	if len(data) < sizeFieldLength || int(binary.BigEndian.Uint32(data)) > len(data)-sizeFieldLength {
 		return nil, segment.Segment{}, fmt.Errorf("frame of %d bytes is truncated", len(data))
 	}
 	end := sizeFieldLength + int(binary.BigEndian.Uint32(data))
-	var messages []message[T]
 	for rest := data[sizeFieldLength:end]; len(rest) > 0; {
-		var decoded message[T]
+		index := len(messages)
+		messages = append(messages, message[T]{})
 		var err error
-		if rest, err = decoder.UnmarshalFirst(rest, &decoded); err != nil {
-			return nil, segment.Segment{}, fmt.Errorf("message at index %d: %w", len(messages), err)
+		if rest, err = decodeMessage(rest, &messages[index]); err != nil {
+			return nil, segment.Segment{}, fmt.Errorf("message at index %d: %w", index, err)
 		}
-		messages = append(messages, decoded)
 	}
 	switch {
 	case len(messages) == 0:
@@ -76,20 +72,21 @@ func parseFrame[T any](kind byte, payload *bufferpool.Buffer) ([]message[T], seg
 
 // receiveMessages calls deliver for each message until the connection fails. deliver owns the segment.
 func receiveMessages[T any](conn *rpc.FrameConn, deliver func(message[T], segment.Segment)) error {
+	var storage []message[T]
 	for {
-		if err := receiveFrame(conn, deliver); err != nil {
+		if err := receiveFrame(conn, &storage, deliver); err != nil {
 			return err
 		}
 	}
 }
 
-// receiveFrame calls deliver for each message of the next frame.
-func receiveFrame[T any](conn *rpc.FrameConn, deliver func(message[T], segment.Segment)) error {
+// receiveFrame calls deliver for each message of the next frame. It reuses *storage for them.
+func receiveFrame[T any](conn *rpc.FrameConn, storage *[]message[T], deliver func(message[T], segment.Segment)) error {
 	kind, payload, err := conn.ReadFrame()
 	if err != nil {
 		return err
 	}
-	messages, attached, err := parseFrame[T](kind, payload)
+	messages, attached, err := parseFrame(kind, payload, *storage)
 	if attached.Body == nil || attached.Encrypted {
 		payload.Release()
 	}
@@ -103,5 +100,8 @@ func receiveFrame[T any](conn *rpc.FrameConn, deliver func(message[T], segment.S
 		deliver(received, segment.Segment{})
 	}
 	deliver(messages[len(messages)-1], attached)
+	if clear(messages); cap(messages) <= maxRetainedMessages {
+		*storage = messages[:0]
+	}
 	return nil
 }

@@ -39,8 +39,8 @@ func FuzzParseFrame(f *testing.F) {
 	cipher, err := segment.NewCipher(make([]byte, segment.KeySize))
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
-		_, _, _ = parseFrame[protocol.Response](kind, bufferpool.Copy(payload))
-		messages, attached, err := parseFrame[protocol.Request](kind, bufferpool.Copy(payload))
+		_, _, _ = parseFrame[protocol.Response](kind, bufferpool.Copy(payload), nil)
+		messages, attached, err := parseFrame[protocol.Request](kind, bufferpool.Copy(payload), nil)
 		if err != nil {
 			return
 		}

@@ -20,6 +20,7 @@ type ReadStream struct {
 	conn    *rpc.FrameConn
 	timeout time.Duration
 	encoded bytes.Buffer
+	storage []message[protocol.Response]
 }
 
 // OpenReadStream connects to node. timeout bounds the dial and each later call.
@@ -50,7 +51,7 @@ func (s *ReadStream) ReceiveResponse() (response protocol.Response, err error) {
 	if err := s.conn.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
 		return response, err
 	}
-	err = receiveFrame(s.conn, func(received message[protocol.Response], attached segment.Segment) {
+	err = receiveFrame(s.conn, &s.storage, func(received message[protocol.Response], attached segment.Segment) {
 		response, response.Segment = received.Value, attached
 	})
 	return response, err

@@ -7,8 +7,6 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -58,6 +56,7 @@ func (q *sendQueue[T]) tryPush(item outgoing[T]) bool {
 // sendItems writes queued items to conn until ctx ends or a write fails.
 func (q *sendQueue[T]) sendItems(ctx context.Context, conn *rpc.FrameConn) (err error) {
 	var batch []outgoing[T]
+	var encoded bytes.Buffer
 	for err == nil {
 		select {
 		case <-q.ready:
@@ -69,14 +68,15 @@ func (q *sendQueue[T]) sendItems(ctx context.Context, conn *rpc.FrameConn) (err 
 		q.mutex.Lock()
 		batch, q.items = q.items, batch[:0]
 		q.mutex.Unlock()
-		var encoded bytes.Buffer
 		for index := range batch {
 			if err == nil {
 				err = writeItem(conn, &encoded, &batch[index], index == len(batch)-1)
 			}
 			batch[index].finish()
 		}
-		clear(batch)
+		if clear(batch); encoded.Cap() > batchSize {
+			encoded = bytes.Buffer{}
+		}
 	}
 	return err
 }
@@ -86,7 +86,7 @@ func writeItem[T any](conn *rpc.FrameConn, encoded *bytes.Buffer, item *outgoing
 	if encoded.Len() == 0 {
 		encoded.Write(make([]byte, sizeFieldLength))
 	}
-	if err := cbor.MarshalToBuffer(&item.message, encoded); err != nil {
+	if err := encodeMessage(encoded, &item.message); err != nil {
 		return err
 	}
 	if item.segment.Body == nil && !isLast && encoded.Len() < batchSize {
