@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/hugepages"
 	"github.com/faircam/faircam/internal/base/parallelism"
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
@@ -75,6 +76,7 @@ func Run(ctx context.Context, host Spec, hosted ...Spec) error {
 	processContext, stopProcessTasks := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopProcessTasks()
 	go manageMemory(processContext)
+	go hugepages.MaintainHeap(processContext)
 	// The clients of control nodes and gateways send bursts of requests, which must not start on one thread.
 	if role := host.Config.Role; role != cluster.RoleControl && role != cluster.RoleGateway {
 		go shared.governor.Run(processContext)

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package hugepages
+
+import "errors"
+
+func collapseHeap() error { return errors.ErrUnsupported }
