@@ -48,6 +48,7 @@ func (c senderCollector) Collect(output chan<- prometheus.Metric) {
 		"acknowledgement": counters.Acknowledged, "write": counters.Writes, "forward": counters.Forwards,
 		"hedge": counters.Hedges,
 		"probe": counters.Probes, "graylisting": counters.Graylistings, "rollover": counters.Rollovers,
+		"yield":            counters.Yields,
 		"provisional_seal": counters.ProvisionalSeals, "failed_request": c.failureCount.Load(),
 	} {
 		output <- prometheus.MustNewConstMetric(eventsMetric, prometheus.CounterValue, float64(count), event)

@@ -161,7 +161,8 @@ func (s *Sender) runTimers() {
 
 func (s *Sender) handleRequest(_ context.Context, peer rpc.Peer, request protocol.Request,
 	reply func(protocol.Response)) {
-	if request.Kind == protocol.KindGetWatermark && (request.ImportFloor == 0 || peer.Role == cluster.RoleCapture) {
+	isReadOnly := request.ImportFloor == 0 && !request.RequestsYield
+	if request.Kind == protocol.KindGetWatermark && (isReadOnly || peer.Role == cluster.RoleCapture) {
 		s.runCore(func() {
 			response := s.core.GetWatermark(request)
 			response.IsImportUnproposed = s.isImportUnproposed(request.Camera, request.Epoch)

@@ -15,6 +15,9 @@ import (
 
 // TakeoverOptions configures Sender.TakeOver.
 type TakeoverOptions struct {
+	// RequestsYield asks the previous writer to stop, and fences it only if it does not within a second. After a yield,
+	// the takeover needs no further call to control. It needs cluster.FormatVersion3.
+	RequestsYield bool
 	// OnAcknowledge is called in order for each acknowledged segment. It must not block.
 	OnAcknowledge func(header segment.Header, machines []string)
 	// IsInputOffline, if set, reports that the caller has nothing to append and receives no video, so that imports may
@@ -35,7 +38,7 @@ type Writer struct {
 // control refuses because this node is not the camera's owner.
 func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOptions) (*Writer, error) {
 	defer s.observeTakeoverPhase("total", time.Now())
-	coreOptions := protocol.WriterOptions{IsInputOffline: options.IsInputOffline}
+	coreOptions := protocol.WriterOptions{IsInputOffline: options.IsInputOffline, RequestsYield: options.RequestsYield}
 	if options.OnAcknowledge != nil {
 		coreOptions.OnAcknowledge = func(header segment.Header, machines []string) {
 			s.callbacks = append(s.callbacks, func() { options.OnAcknowledge(header, machines) })

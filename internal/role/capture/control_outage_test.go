@@ -63,3 +63,33 @@ func TestCriticalCameraWhoseOwnerDiesWithTheLeaderKeepsItsLag(t *testing.T) {
 		knownbug.ExpectFailure(t, "split-vote-lag", func(t knownbug.T) { require.Less(t, lag, maxLag) })
 	})
 }
+
+func TestControlOutageDuringAPlannedMoveDelaysNoFrame(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.seed = seed
+		c.setLatencies(latencies{sync: drawDuration(random, 300*time.Millisecond), control: 10 * time.Millisecond})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5*time.Second + drawDuration(random, time.Second))
+		c.replaceOwner(nodes[1], c.runTrial(nodes[1], cluster.MoveRebalance, time.Minute))
+		for len(c.getCamera().Epochs) < 2 {
+			time.Sleep(time.Millisecond)
+		}
+		setOutage := func(isActive bool) {
+			for _, n := range nodes {
+				n.client.isPartitioned.Store(isActive)
+			}
+		}
+		setOutage(true)
+		time.Sleep(20 * time.Second)
+		require.Nil(t, c.getCamera().Epochs[0].Seal)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		setOutage(false)
+		time.Sleep(10 * time.Second)
+		require.NotNil(t, c.getCamera().Epochs[0].Seal)
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.Less(t, c.maxLag, 3*time.Second)
+	})
+}

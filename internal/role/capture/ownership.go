@@ -76,7 +76,7 @@ func (o *ownership) runWriter(ctx, writeContext context.Context, inputEnded <-ch
 	predecessor, _ := o.control.GetNode(name) // The seal can remove it from the view.
 	ownerlessStart := o.observer.findOwnerlessStart()
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
-	if writer, err := o.takeOverLog(ctx, writeContext, inputEnded); err == nil {
+	if writer, err := o.takeOverLog(ctx, writeContext, inputEnded, cause); err == nil {
 		o.observer.publishOwnerlessGap(ownerlessStart, writer.PreviousEnd())
 		o.writeLog(writeContext, writer, takeover{predecessor, cause}, inputEnded)
 	}
@@ -84,7 +84,8 @@ func (o *ownership) runWriter(ctx, writeContext context.Context, inputEnded <-ch
 
 // takeOverLog gives up when ctx ends. A takeover that is blocked then stays open until the last segments are spooled or
 // writeContext ends, because the remote spool accepts segments only during one.
-func (o *ownership) takeOverLog(ctx, writeContext context.Context, inputEnded <-chan struct{}) (*videolog.Writer, error) {
+func (o *ownership) takeOverLog(ctx, writeContext context.Context, inputEnded <-chan struct{},
+	cause cluster.GapCause) (*videolog.Writer, error) {
 	takeoverContext, cancel := context.WithCancel(writeContext)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
@@ -100,6 +101,8 @@ func (o *ownership) takeOverLog(ctx, writeContext context.Context, inputEnded <-
 	})()
 	return o.sender.TakeOver(takeoverContext, o.assignment.id, videolog.TakeoverOptions{
 		OnAcknowledge: o.handleAcknowledgement, IsInputOffline: o.isInputOffline,
+		RequestsYield: cause == cluster.CauseDiscontinuity && o.assignment.getCamera().LastMove.Reason.IsPlanned() &&
+			o.control.HasClusterVersion(cluster.FormatVersion3),
 	})
 }
 

@@ -129,3 +129,24 @@ func TestSuccessorOfADeadNodeGetsItsEpochWithTheMove(t *testing.T) {
 		require.Equal(t, 30, movedCount)
 	})
 }
+
+func TestSuccessorOfAnOwnerThatClosesFirstGetsItsEpochWithTheMove(t *testing.T) {
+	runHarness(t, 2, 2, 1, func(t *testing.T, h *harness) {
+		const token = 77
+		owner := h.store.cameras["0"].Owner
+		for name, heartbeat := range h.running {
+			if heartbeat.Report.Capture != nil && name != owner {
+				heartbeat.Report.EpochToken = token
+				heartbeat.Report.Capture.Sessions = []cluster.SessionReport{{Camera: "0", IsRefused: true}}
+			}
+		}
+		h.changeNodeState(owner, cluster.NodeDraining)
+		h.advanceTime(5 * time.Second)
+		camera := h.store.cameras["0"]
+		epoch, _ := camera.GetLatestEpoch()
+		require.True(t, camera.LastMove.ClosesFirst)
+		require.NotEqual(t, owner, epoch.Owner)
+		require.EqualValues(t, token, epoch.RequestID)
+		require.True(t, epoch.IsPlanned)
+	})
+}

@@ -83,7 +83,9 @@ func (o *ownerAssigner) runPlanner() {
 		if applyAssignment(&camera, change.Assignment) {
 			o.store.storeCamera(camera)
 		}
-		if change.Move != nil && o.isFailoverOfSilentNode(change.Move, plannedAt, now.Sub(reports[change.Move.From].ReceivedAt)) {
+		// An owner that closes its session first stops writing whether or not its successor can still reach control.
+		if move := change.Move; move != nil && (move.ClosesFirst && move.Reason.IsPlanned() ||
+			o.isFailoverOfSilentNode(move, plannedAt, now.Sub(reports[move.From].ReceivedAt))) {
 			o.prepareEpoch(camera.ID, camera.Owner, reports[camera.Owner].EpochToken)
 		}
 	}

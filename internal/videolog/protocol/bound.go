@@ -33,7 +33,8 @@ func NewBoundQuery(camera string, epoch cluster.Epoch, presentCount int, visible
 func (q *BoundQuery) AddOwnerResponse(response Response) {
 	q.visible = q.visible.Merge(response.Watermark)
 	q.committed = q.visible.Merge(response.Committed)
-	q.isComplete, q.isFenced = response.Status == StatusOK, response.Status == StatusFenced
+	q.isComplete = response.Status == StatusOK || response.IsFinal
+	q.isFenced = response.Status == StatusFenced && !response.IsFinal
 }
 
 // BuildTailRequest returns the request for the members, which also gives them the highest known

@@ -142,6 +142,8 @@ type Request struct {
 	ImportMark ImportMark `cbor:"15,keyasint,omitzero"`
 	// StoredChecksum completes the segment.Proof of Digest.
 	StoredChecksum uint32 `cbor:"16,keyasint,omitzero"`
+	// RequestsYield, in KindGetWatermark, asks the writer to end the epoch. It needs cluster.FormatVersion3.
+	RequestsYield bool `cbor:"17,keyasint,omitzero"`
 	// IsLocal is set by the receiver of a request from its own process.
 	IsLocal bool `cbor:"-"`
 	// Segment travels in binary form. The reference to its body moves with the request.
@@ -190,6 +192,10 @@ type Response struct {
 	Provenance segment.Provenance `cbor:"19,keyasint,omitzero"`
 	// HasImportMark states that the replica has taken the request's ImportMark.
 	HasImportMark bool `cbor:"20,keyasint,omitzero"`
+	// IsYielding answers RequestsYield while the writer has segments in flight.
+	IsYielding bool `cbor:"21,keyasint,omitzero"`
+	// IsFinal states that the writer has ended the epoch at Watermark, and that every final seal equals it.
+	IsFinal bool `cbor:"22,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -22,6 +22,7 @@ const (
 type recovery struct {
 	*sealer
 	reachabilityCheck
+	yield   yieldRequest
 	members []*recoveryMember
 	// quorumAt is when the first round started, and roundAt when the last one did.
 	quorumAt, roundAt time.Duration
@@ -59,7 +60,7 @@ func (r *recovery) tick() {
 }
 
 func (r *recovery) fenceMembers() {
-	if !r.canComplete() {
+	if r.requestYield() || !r.canComplete() {
 		r.queryReachability()
 		return
 	}

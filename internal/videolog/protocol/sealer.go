@@ -20,8 +20,12 @@ type sealer struct {
 	proposal     *cluster.Seal // nil until the recovery has decided
 	isCommitting bool
 	nextCommit   time.Duration
-	waiters      []func(cluster.Seal, error) // called with the first stored seal, even a provisional one
+	waiters      []func(cluster.Seal, error) // called with uniqueSeal or the first stored seal, even a provisional one
 	isFinished   bool
+	// uniqueSeal is set if every final seal of the epoch equals it. A finished job keeps it until retainedUntil, for a
+	// successor whose view lacks the stored seal.
+	uniqueSeal    *cluster.Seal
+	retainedUntil time.Duration
 }
 
 func (s *Sender) findSealer(camera string, epoch uint32) *sealer {
@@ -44,7 +48,7 @@ func (s *Sender) commitKnownSeal(camera string, epoch cluster.Epoch, seal cluste
 
 // sealForeignEpoch seals an epoch whose watermark this sender does not know, or completes its
 // provisional seal. An unfinished import is sealed as empty, and its writer starts again.
-func (s *Sender) sealForeignEpoch(camera string, epoch, successor cluster.Epoch) *sealer {
+func (s *Sender) sealForeignEpoch(camera string, epoch, successor cluster.Epoch, requestsYield bool) *sealer {
 	if job := s.findSealer(camera, epoch.Number); job != nil {
 		if successor.Number != 0 {
 			job.successor = successor
@@ -57,6 +61,7 @@ func (s *Sender) sealForeignEpoch(camera string, epoch, successor cluster.Epoch)
 	job := &sealer{sender: s, camera: camera, epoch: epoch, successor: successor}
 	s.sealers = append(s.sealers, job)
 	job.recovery = newRecovery(job)
+	job.recovery.yield.isEnabled = requestsYield
 	job.recovery.tick()
 	return job
 }
@@ -64,6 +69,8 @@ func (s *Sender) sealForeignEpoch(camera string, epoch, successor cluster.Epoch)
 func (j *sealer) addWaiter(waiter func(cluster.Seal, error)) {
 	if j.epoch.Seal != nil {
 		waiter(*j.epoch.Seal, nil)
+	} else if j.uniqueSeal != nil {
+		waiter(*j.uniqueSeal, nil)
 	} else {
 		j.waiters = append(j.waiters, waiter)
 	}
@@ -92,6 +99,12 @@ func (j *sealer) proposeSeal(seal cluster.Seal) {
 	j.commitProposal()
 }
 
+func (j *sealer) proposeUniqueSeal(seal cluster.Seal) {
+	j.uniqueSeal = &seal
+	j.proposeSeal(seal)
+	j.notifyWaiters(seal, nil)
+}
+
 func (j *sealer) commitProposal() {
 	runtime := j.sender.runtime
 	if runtime.GetUptime() < j.nextCommit {
@@ -110,13 +123,20 @@ func (j *sealer) applyStoredSeal(stored cluster.Seal, err error) {
 	j.epoch.Seal = &stored
 	if stored.ExtendableUntil == 0 {
 		j.isFinished = true
+		if j.uniqueSeal != nil {
+			j.retainedUntil = j.sender.runtime.GetUptime() + maxViewDelay
+		}
 	} else {
 		j.sender.counters.ProvisionalSeals++
 		j.proposal, j.recovery = nil, newRecovery(j)
 	}
+	j.notifyWaiters(stored, err)
+}
+
+func (j *sealer) notifyWaiters(seal cluster.Seal, err error) {
 	waiters := j.waiters
 	j.waiters = nil
 	for _, waiter := range waiters {
-		waiter(stored, err)
+		waiter(seal, err)
 	}
 }

@@ -58,7 +58,7 @@ type SenderConfig struct {
 
 // Counters count events since the Sender started.
 type Counters struct {
-	Acknowledged, Writes, Forwards, Hedges, Probes, Graylistings, Rollovers, ProvisionalSeals uint64
+	Acknowledged, Writes, Forwards, Hedges, Probes, Graylistings, Rollovers, Yields, ProvisionalSeals uint64
 }
 
 // ConnectionStatus is the state of the connection to one record node.
@@ -127,25 +127,31 @@ func (s *Sender) Tick() {
 		job.tick()
 	}
 	s.writers = slices.DeleteFunc(s.writers, func(w *Writer) bool { return w.state == stateStopped })
-	s.sealers = slices.DeleteFunc(s.sealers, func(job *sealer) bool { return job.isFinished })
+	s.sealers = slices.DeleteFunc(s.sealers, func(job *sealer) bool { return job.isFinished && now >= job.retainedUntil })
 }
 
 // GetWatermark answers KindGetWatermark. With StatusOK nothing beyond the watermark is acknowledged
 // in this or any later epoch of this node; with StatusFenced the watermark is a lower bound.
 func (s *Sender) GetWatermark(request Request) Response {
-	if w := s.writersByCamera[request.Camera]; w != nil && w.epoch.Number == request.Epoch {
-		if w.isWriting() {
-			return Response{
-				Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark,
-				ImportFloor: w.raiseImportFloor(request.ImportFloor),
-			}
+	w := s.writersByCamera[request.Camera]
+	isYielding := w != nil && request.RequestsYield && w.yieldEpoch(request.Epoch)
+	isLatestEpoch := w != nil && w.epoch.Number == request.Epoch
+	if isLatestEpoch && w.isWriting() {
+		return Response{
+			Status: StatusOK, Watermark: w.acknowledged, Committed: w.watermark,
+			ImportFloor: w.raiseImportFloor(request.ImportFloor), IsYielding: isYielding,
 		}
+	}
+	if final, found := s.findUniqueSeal(request.Camera, request.Epoch); found {
+		return Response{Status: StatusFenced, Watermark: final, Committed: final, IsFinal: true}
+	}
+	if isLatestEpoch {
 		return Response{Status: StatusFenced, Watermark: w.acknowledged, Committed: w.watermark}
 	}
 	if job := s.findSealer(request.Camera, request.Epoch); job != nil && job.recovery == nil {
 		return Response{Status: StatusFenced, Committed: GetSealWatermark(*job.proposal)}
 	}
-	return Response{Status: StatusNotFound}
+	return Response{Status: StatusNotFound, IsYielding: isYielding}
 }
 
 // SealAbandonedEpochs seals the epochs of camera that no takeover will seal: the imports and the epochs of a removed
@@ -157,7 +163,7 @@ func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 		}
 		if w := s.writersByCamera[camera.ID]; w != nil && w.isWriting() && !epoch.Import && epoch.Number < w.epoch.Number &&
 			!w.hasJustSealed(epoch.Number) {
-			s.sealForeignEpoch(camera.ID, epoch, w.epoch)
+			s.sealForeignEpoch(camera.ID, epoch, w.epoch, false)
 		}
 		if epoch.Owner != s.config.Name || !epoch.Import && camera.RemovedAt == 0 {
 			continue
@@ -166,7 +172,7 @@ func (s *Sender) SealAbandonedEpochs(camera cluster.Camera) {
 			return w.camera == camera.ID && w.options.Import == epoch.Import && w.state != stateStopped
 		})
 		if !isInUse {
-			s.sealForeignEpoch(camera.ID, epoch, cluster.Epoch{})
+			s.sealForeignEpoch(camera.ID, epoch, cluster.Epoch{}, false)
 		}
 	}
 }

@@ -81,6 +81,7 @@ func (n *captureNode) advanceFeed(id string) {
 		options := protocol.WriterOptions{OnChange: func() {}, OnAcknowledge: func(header segment.Header, _ []string) {
 			n.recordAcknowledgement(header)
 		}}
+		options.RequestsYield = n.yieldShare > 0 && n.drawBool(n.yieldShare)
 		start := n.GetClusterTime().Add(-n.drawDuration(time.Second))
 		n.feeds[id] = &feed{n.sender.OpenWriter(id, options), start}
 	case f == nil:

@@ -134,7 +134,7 @@ func newRandomDomainSimulation(seed uint64, m mutation) *simulation {
 	})
 }
 
-func TestSimulationWithDomains(t *testing.T) { runSeeds(t, newRandomDomainSimulation) }
+func TestSimulationWithDomains(t *testing.T) { runSeeds(t, *seedCount, newRandomDomainSimulation) }
 
 func TestSimulationDetectsAcknowledgementInOneDomain(t *testing.T) {
 	for seed := uint64(1); seed <= 200; seed++ {

@@ -22,6 +22,7 @@ const (
 	withoutPublication    mutation = "publication"
 	withoutWriteBack      mutation = "write-back"
 	withoutEpochToken     mutation = "epoch token"
+	withoutDrain          mutation = "drain before a yield"
 	withoutWriteDomains   mutation = "two domains for a write"
 )
 

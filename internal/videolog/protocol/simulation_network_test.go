@@ -33,6 +33,8 @@ type simulation struct {
 	cameras     map[string]cluster.Camera // the control state
 	nodesetSize int
 	domainCount int
+	// yieldShare is the probability that a takeover asks the previous writer to yield.
+	yieldShare float64
 	// segmentPadding is appended to the payload of each segment.
 	segmentPadding []byte
 
@@ -179,6 +181,7 @@ func (p *process) Call(node string, request protocol.Request, done func(protocol
 	callProcess(p, destination, protocol.Response{}, func(reply func(protocol.Response)) {
 		destination.handleRequest(request, func(response protocol.Response) {
 			response.Reconciled = response.Reconciled || p.mutation == withoutReconciliation
+			response.IsFinal = response.IsFinal || response.IsYielding && p.mutation == withoutDrain
 			if p.trace != nil && request.Kind != protocol.KindPing {
 				p.writeTrace("%s -> %s: kind %d, %s epoch %d sequence %d: status %d, watermark %d, %d headers, reconciled %t",
 					p.name, node, request.Kind, request.Camera, request.Epoch, max(request.Sequence, request.Segment.Sequence),

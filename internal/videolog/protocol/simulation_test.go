@@ -95,9 +95,9 @@ func (s *simulation) runRandomFaults() error {
 	return s.violation
 }
 
-func TestSimulation(t *testing.T) { runSeeds(t, newRandomSimulation) }
+func TestSimulation(t *testing.T) { runSeeds(t, *seedCount, newRandomSimulation) }
 
-func runSeeds(t *testing.T, create func(uint64, mutation) *simulation) {
+func runSeeds(t *testing.T, count uint64, create func(uint64, mutation) *simulation) {
 	if *replaySeed != 0 {
 		s := create(*replaySeed, "")
 		s.trace = t.Output()
@@ -107,7 +107,7 @@ func runSeeds(t *testing.T, create func(uint64, mutation) *simulation) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny, so collection would dominate
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed, count := uint64(1), *seedCount; seed <= count && ctx.Err() == nil; seed++ {
+	for seed := uint64(1); seed <= count && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			if err := create(seed, "").runRandomFaults(); err != nil {
 				return fmt.Errorf("replay with -run '%s$' -seed %d: %w", t.Name(), seed, err)

@@ -100,7 +100,7 @@ func (w *Writer) beginTransition(camera cluster.Camera, next cluster.Epoch) {
 
 // finishRollover seals the writer's own epoch at its watermark, beyond which no reader has seen.
 func (w *Writer) finishRollover() {
-	isDrained := len(w.window) == 0 || w.window[0].Sequence == 0
+	isDrained := w.isDrained()
 	if !isDrained && w.sender.runtime.GetUptime() < w.deadline {
 		return
 	}
@@ -131,19 +131,34 @@ func (w *Writer) hasJustSealed(number uint32) bool {
 		slices.ContainsFunc(w.earlierEpochs, func(epoch cluster.Epoch) bool { return epoch.Number == number })
 }
 
+// isDrained reports whether every numbered segment is acknowledged.
+func (w *Writer) isDrained() bool { return len(w.window) == 0 || w.window[0].Sequence == 0 }
+
 func (w *Writer) sealOwnEpoch() *sealer {
-	return w.sender.commitKnownSeal(w.camera, w.epoch, w.watermark.toSeal())
+	job := w.sender.commitKnownSeal(w.camera, w.epoch, w.watermark.toSeal())
+	if w.isDrained() && !w.options.Import { // The next import seals an unfinished one as empty.
+		job.uniqueSeal = job.proposal
+	}
+	return job
 }
 
-// sealEarlierEpochs enters newestEpoch once every earlier epoch has a stored seal.
+// sealEarlierEpochs enters newestEpoch once every earlier epoch has a stored or unique seal.
 func (w *Writer) sealEarlierEpochs() {
 	w.state = stateSealing
-	epochs := w.earlierEpochs
+	var imports []cluster.Epoch
 	if !w.followsOwnEpoch() { // Otherwise only importFloor lets an import pass the end of the log.
-		epochs = slices.Concat(epochs, w.earlierImports)
+		imports = w.earlierImports
 	}
+	// The seal of an import needs control, so the previous writer continues until that is stored.
+	w.sealEpochs(imports, 0, 0, func(sealedEnd, closedEnd clock.Time) {
+		w.sealEpochs(w.earlierEpochs, sealedEnd, closedEnd, w.finishSealing)
+	})
+}
+
+// sealEpochs passes done the maxima of its arguments and the seals' ends, unless the writer has left this transition.
+// closedEnd includes the range of a provisional seal.
+func (w *Writer) sealEpochs(epochs []cluster.Epoch, sealedEnd, closedEnd clock.Time, done func(sealedEnd, closedEnd clock.Time)) {
 	number, pendingCount := w.newestEpoch.Number, len(epochs)+1
-	var sealedEnd, closedEnd clock.Time
 	onSealed := func(seal cluster.Seal, err error) {
 		if err != nil {
 			w.stop(err)
@@ -151,16 +166,16 @@ func (w *Writer) sealEarlierEpochs() {
 		sealedEnd, closedEnd = max(sealedEnd, seal.End), max(closedEnd, seal.End, seal.ExtendableUntil)
 		pendingCount--
 		if pendingCount == 0 && w.state == stateSealing && w.newestEpoch.Number == number {
-			w.finishSealing(sealedEnd, closedEnd)
+			done(sealedEnd, closedEnd)
 		}
 	}
 	for _, epoch := range epochs {
 		if epoch.Seal == nil {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch).addWaiter(onSealed)
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch, w.options.RequestsYield).addWaiter(onSealed)
 			continue
 		}
 		if epoch.Seal.ExtendableUntil != 0 {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch)
+			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch, false)
 		}
 		onSealed(*epoch.Seal, nil)
 	}

@@ -32,6 +32,8 @@ const (
 type WriterOptions struct {
 	// Import selects an import epoch instead of a takeover.
 	Import bool
+	// RequestsYield makes the takeover ask the previous writer to stop before it fences that writer.
+	RequestsYield bool
 	// OnAcknowledge is called in order for each acknowledged segment.
 	OnAcknowledge func(header segment.Header, machines []string)
 	// OnChange is called when IsReady, Err or the window may have changed.
@@ -75,6 +77,8 @@ type Writer struct {
 	idleSince time.Duration
 	// importFloor is the time before which the writer has promised to append nothing more.
 	importFloor clock.Time
+	// yieldsUntil is the time until which the writer numbers no segment.
+	yieldsUntil time.Duration
 }
 
 // entry is a segment in the window. Its Sequence is zero until it is numbered.
@@ -218,7 +222,7 @@ func (w *Writer) advance() {
 	}
 	w.announceEpoch()
 	for index, e := range w.window {
-		if e.Sequence == 0 && w.state == stateActive {
+		if e.Sequence == 0 && w.state == stateActive && w.sender.runtime.GetUptime() >= w.yieldsUntil {
 			w.numberEntry(e, w.acknowledged.Sequence+uint64(index)+1)
 		}
 		if e.Sequence != 0 && !e.isEncrypting && e.commit == nil {
