@@ -53,7 +53,6 @@ func (o *ownerAssigner) runPlanner() {
 			report.Uptime = o.clock.Now().Sub(report.Capture.StartedAt)
 			report.DownRecordNodes = slices.DeleteFunc(slices.Clone(report.Capture.UnreachableRecordNodes),
 				func(record string) bool { return o.store.nodes[record].DownSince == 0 })
-			report.UnreachableRecordCount = len(report.Capture.UnreachableRecordNodes) - len(report.DownRecordNodes)
 			report.RecordSilences = o.monitor.measureSilences(report.Capture.UnreachableRecordNodes, now)
 			reports[name] = report
 		}

@@ -41,7 +41,7 @@ func (s *State) computeRank(n *node) rank {
 	case s.isNodeOverloaded(n):
 		return rankImpaired
 	// A takeover must fence all but one member of a nodeset, so one unreachable record node is no obstacle.
-	case n.isFailing || n.lacksDetector || n.report.UnreachableRecordCount > 1 || n.isLimited && n.backoff.isActive(now):
+	case n.isFailing || n.lacksDetector || n.brokenLinkCount > 1 || n.isLimited && n.backoff.isActive(now):
 		return rankImpaired
 	// A single restart, as in a rolling upgrade, says nothing against the new process.
 	case n.isLimited || n.backoff.isRepeated(now) || n.backoff.isActive(now) && n.report.Uptime > n.backoff.delay:
@@ -122,6 +122,9 @@ func (s *State) chooseNode(c *camera, parameters search) (best *node) {
 			continue
 		}
 		nodeRank := n.getRankFor(c)
+		if !parameters.isPlanned && parameters.hasBudget == nil && !s.hasDrainBudget(n) {
+			nodeRank = max(nodeRank, rankUnproven) // Without a budget, the only healthy node would queue every session setup.
+		}
 		if nodeRank < bestRank {
 			best, bestRank = nil, nodeRank
 		}

@@ -232,6 +232,7 @@ func (s *State) readReport(n *node, report Report) {
 	n.isLeaving = n.State != cluster.NodeActive || report.Stopping
 	previous := n.sessions
 	n.report, n.sessions, n.maxWait, n.maxSettledWait, n.holdsVideo = report, nil, 0, 0, false
+	n.updateRecordLinks(&report, s.now)
 	if report.Capture != nil && len(report.Capture.Sessions) > 0 && !n.isDead {
 		n.sessions = make(map[*camera]cluster.SessionReport, len(report.Capture.Sessions))
 		for _, session := range report.Capture.Sessions {

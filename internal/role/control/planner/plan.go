@@ -36,9 +36,7 @@ type Report struct {
 	// that an echo has ended since the previous Plan.
 	EchoedAt         time.Time
 	Silence, EchoGap time.Duration
-	// UnreachableRecordCount is the number of record nodes that are up and do not answer the node.
-	UnreachableRecordCount int
-	// DownRecordNodes are the other record nodes that do not answer it.
+	// DownRecordNodes are the record nodes that are down and do not answer the node.
 	DownRecordNodes []string
 	// RecordSilences has, for each record node that does not answer it, the time since the leader last heard it working.
 	RecordSilences map[string]time.Duration

@@ -47,6 +47,7 @@ type node struct {
 	cluster.Node
 	nodeHealth
 	cpuCapacity
+	recordLinks
 	domain  string
 	cameras []*camera
 	// demand is that of cameras, and reserved that of the cameras for which the node is the candidate owner.

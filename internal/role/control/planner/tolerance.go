@@ -41,7 +41,7 @@ func (p *waitPeak) addWait(wait time.Duration, reportedAt time.Time) {
 func (s *State) isStorageLate(c *camera, session cluster.SessionReport) bool {
 	lacksQuorum := s.now.Sub(c.lackedQuorumAt) <= recentWindow || !s.now.After(c.quorumUnknownAt)
 	isExcused := s.isRecovering(c) && c.owner.maxSettledWait <= max(maxStorageTolerance, s.waitLimit) &&
-		c.owner.report.UnreachableRecordCount == 0
+		c.owner.brokenLinkCount == 0
 	return session.StorageWait > s.waitLimit && !lacksQuorum && !isExcused
 }
 

@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/cluster"
+)
+
+// newClusterWithEmptyNode returns 30 loaded nodes and one, named empty, without cameras.
+func newClusterWithEmptyNode() (*State, map[string]Report) {
+	state, reports := placeCameras(30, 1200)
+	state.SetNode(cluster.Node{
+		Name: "empty", Machine: "empty", Role: cluster.RoleCapture, State: cluster.NodeActive,
+		Capacity: cluster.Capacity{Cores: 6, NetworkBytesPerSecond: 6e8, SetupSlotCount: 2},
+	})
+	reports["empty"] = reports["capture-0"]
+	return state, reports
+}
+
+// reportUnreachableRecordNodes makes name report two record nodes, which the leader last heard silence ago.
+func reportUnreachableRecordNodes(reports map[string]Report, name string, silence time.Duration) {
+	report := reports[name]
+	report.Capture = &cluster.CaptureReport{UnreachableRecordNodes: []string{"record-0", "record-1"}}
+	report.RecordSilences = map[string]time.Duration{"record-0": silence, "record-1": silence}
+	reports[name] = report
+}
+
+// failFirstNodes returns how many cameras each successor gets when nodeCount nodes are dead at 2 s.
+func failFirstNodes(state *State, reports map[string]Report, nodeCount int) map[string]int {
+	for index := range nodeCount {
+		reports[fmt.Sprint("capture-", index)] = Report{Silence: time.Minute}
+	}
+	counts := map[string]int{}
+	for _, change := range Plan(state, reports, toTime(2)) {
+		if change.Move != nil {
+			counts[change.Owner]++
+		}
+	}
+	return counts
+}
+
+func requireEvenShare(t *testing.T, counts map[string]int, name string) {
+	sorted := slices.Sorted(maps.Values(counts))
+	require.Greater(t, len(sorted), 10, "successors: %v", counts)
+	require.LessOrEqual(t, counts[name], 2*sorted[len(sorted)/2], "successors: %v", counts)
+}
+
+// A node without cameras has no link to the failed rack's record nodes, which are not yet down.
+func TestFailedRecordNodesDoNotSendARackToTheNodeWithoutLinks(t *testing.T) {
+	state, reports := newClusterWithEmptyNode()
+	for index := range 30 {
+		reportUnreachableRecordNodes(reports, fmt.Sprint("capture-", index), 3*time.Second)
+	}
+	requireEvenShare(t, failFirstNodes(state, reports, 10), "empty")
+}
+
+func TestNodeThatCannotReachWorkingRecordNodesGetsNoCameraInAFailover(t *testing.T) {
+	state, reports := newClusterWithEmptyNode()
+	reportUnreachableRecordNodes(reports, "empty", time.Second)
+	counts := failFirstNodes(state, reports, 10)
+	require.Greater(t, len(counts), 10)
+	require.Zero(t, counts["empty"])
+}
+
+func TestOnlyHealthyNodeSharesAFailoverWithUnprovenOnes(t *testing.T) {
+	state, reports := newClusterWithEmptyNode()
+	for _, n := range state.nodes {
+		n.isLimited = n.Name != "empty"
+	}
+	requireEvenShare(t, failFirstNodes(state, reports, 10), "empty")
+}
