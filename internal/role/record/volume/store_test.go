@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -174,27 +175,33 @@ func compareQueries(t *testing.T, f *fixture, model []segment.Run, interval cloc
 }
 
 func TestBurstingCameraDelaysAnotherByAtMostTwoBatches(t *testing.T) {
-	const syncDelay = 100 * time.Millisecond
-	waits := map[fairqueue.Policy]time.Duration{}
-	for _, policy := range []fairqueue.Policy{fairqueue.DRR, fairqueue.FIFO} {
-		runWithStore(t, Options{Scheduler: policy, QuotaBytes: 64 << 20}, func(t *testing.T, f *fixture) {
-			f.faulty.SetFaults(vfs.Faults{SyncDelay: syncDelay})
-			var last <-chan error
-			for sequence := range uint64(45) {
-				last = startAppend(f.Store, makeSegment("bursting", sequence+1, 1<<20))
-				synctest.Wait() // The first batch starts before the queue is full.
-			}
-			start := time.Now()
-			f.appendRange(1, 1, 100_000, "healthy")
-			waits[policy] = time.Since(start)
-			if policy == fairqueue.DRR {
-				require.ErrorIs(t, <-last, ErrQueueFull)
-			}
-		})
+	const syncDelay, burstCount, segmentSize = 100 * time.Millisecond, 45, 1 << 20
+	// Unless the burst yields, the first batch starts at a preemption, which can follow any of its appends.
+	for _, burstYields := range []bool{false, true} {
+		waits := map[fairqueue.Policy]time.Duration{}
+		for _, policy := range []fairqueue.Policy{fairqueue.DRR, fairqueue.FIFO} {
+			runWithStore(t, Options{Scheduler: policy, QuotaBytes: 64 << 20}, func(t *testing.T, f *fixture) {
+				f.faulty.SetFaults(vfs.Faults{SyncDelay: syncDelay})
+				var results []<-chan error
+				for sequence := range uint64(burstCount) {
+					results = append(results, startAppend(f.Store, makeSegment("bursting", sequence+1, segmentSize)))
+					if burstYields {
+						synctest.Wait()
+					}
+				}
+				start := time.Now()
+				f.appendRange(1, 1, 100_000, "healthy")
+				waits[policy] = time.Since(start)
+				if policy == fairqueue.DRR {
+					accepted := slices.DeleteFunc(results, func(result <-chan error) bool { return errors.Is(<-result, ErrQueueFull) })
+					require.LessOrEqual(t, len(accepted), maxCameraQueuedBytes/segmentSize+2, "the camera's credit and one batch")
+				}
+			})
+		}
+		const batchTime = syncDelay // Each of these batches creates a volume, whose directory sync must add no time.
+		require.LessOrEqual(t, waits[fairqueue.DRR], 2*batchTime)
+		require.Greater(t, waits[fairqueue.FIFO], 15*batchTime, "the bursting camera's credit is 16 batches")
 	}
-	const batchTime = syncDelay // Each of these batches creates a volume, whose directory sync must add no time.
-	require.LessOrEqual(t, waits[fairqueue.DRR], 2*batchTime)
-	require.Greater(t, waits[fairqueue.FIFO], 15*batchTime, "the bursting camera's credit is 16 batches")
 }
 
 // startReaders reads one segment for 20 s from many goroutines, and returns a function that waits for
