@@ -108,6 +108,5 @@ ran through the hub for 20 s. The figures are the hub's delay after the cell's, 
 | 500 Mbit/s | not run | 3, 6 ms, with 457 Mbit/s of exports |
 
 I had assumed that the send window would protect any link. But a full window grants one more chunk every 100 ms, so that dead clients stall nobody, which is a floor of
-5 Mbit/s. Forwarded replies now use chunks of half of what the destination has just delivered, down to four packets. On the simulated link with a round trip of 40 ms and 1 Mbit/s,
-the queue is still 211 ms, where I had expected under 150: the window's minimum is divided by the share of the bytes that are queued. Direct clients keep the large chunks,
+5 Mbit/s. Forwarded replies now use chunks of half of what the destination has just delivered, down to four packets. A thin link that is also distant needed [three more changes](bugs/window-on-distant-thin-link.md). Direct clients keep the large chunks,
 since their scenarios were tuned with them and were not run again.

@@ -78,7 +78,7 @@ func (c *connection) updateRequests(now time.Time) {
 	state, d := c.socket.GetState(), c.destination
 	c.polledAt, c.knowsReceiveWindow = now, c.knowsReceiveWindow || state.ReceiveWindow > 0
 	if d.baseDelay == 0 || state.MinRoundTripTime > 0 && state.MinRoundTripTime < d.baseDelay {
-		d.baseDelay = state.MinRoundTripTime
+		d.setBaseDelay(state.MinRoundTripTime)
 	}
 	isWireEmpty := state.InFlightSize <= state.getDelayedAckSize()
 	for _, r := range c.requests {

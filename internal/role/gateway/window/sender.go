@@ -65,6 +65,14 @@ func (d *destination) getQueuedShare() float64 {
 	return float64(linkSettings.targetDelay) / (float64(linkSettings.targetDelay) + float64(d.baseDelay))
 }
 
+// setBaseDelay converts the window's bounds on the bytes in flight to its costs, which count only the queued share. They
+// remain the minimum of a near destination, and what it delivers in twice the target delay plus delay.
+func (d *destination) setBaseDelay(delay time.Duration) {
+	d.baseDelay = delay
+	d.window.minLimit = int64(float64(destinationSettings.minLimit) * d.getQueuedShare())
+	d.window.costPerDeliveredByte = (1 + float64(delay)/float64(2*destinationSettings.targetDelay)) * d.getQueuedShare()
+}
+
 // getChunkLimit returns the size with which the transfers that are always allowed fit in the window.
 func (d *destination) getChunkLimit() int64 {
 	limit := int64(float64(d.window.limit) / d.getQueuedShare())
@@ -176,6 +184,8 @@ func (r *Request) Finish() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r.flow.request, r.isWritten, c.writtenAt = nil, true, time.Now()
+	c.destination.window.recordWrite(&r.destinationClaim)
+	c.destination.link.recordWrite(&r.linkClaim)
 	s.serveConnection(c)
 }
 

@@ -288,8 +288,7 @@ func TestScaledRequestsFillAStationsLinkWithAShortQueue(t *testing.T) {
 				n.scalesRequests = true
 				hub := n.addClient(mbps, roundTripTime, 6)
 				assert.Greater(t, n.measureRates()[0], 0.8*mbps, "%v Mbit/s, %s", mbps, roundTripTime)
-				// A distant link can have linkSettings.minLimit divided by its queued share in flight.
-				assert.Less(t, n.getMaxDelay(&hub.link), 150*time.Millisecond+2*roundTripTime, "%v Mbit/s, %s", mbps, roundTripTime)
+				assert.Less(t, n.getMaxDelay(&hub.link), 150*time.Millisecond, "%v Mbit/s, %s", mbps, roundTripTime)
 			})
 		}
 	}

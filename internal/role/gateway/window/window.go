@@ -8,7 +8,7 @@
 // That limit describes the link as it was, and changes only after a round trip through the queue. The bytes in
 // flight are therefore also bounded by those that were recently delivered, which fall at once with the link's rate.
 //
-// A window stands for one FIFO queue. When a transfer completes, every transfer that was granted before
+// A window stands for one FIFO queue. When a transfer completes, every transfer that was written before
 // it has left that queue and waits for something else, such as a dead client or a slow disk. It then
 // stops counting. At most one limit of bytes is therefore granted per round trip, and stalled transfers
 // delay the others by at most probeInterval each (journal/alert-delivery.md).
@@ -51,7 +51,7 @@ type claim struct {
 type window struct {
 	settings
 	waiting *fairqueue.Scheduler[*claim]
-	held    []*claim // in order of grant
+	held    []*claim // in order of grant or, once written, of that write
 	used    int64
 	limit   int64
 
@@ -60,6 +60,8 @@ type window struct {
 	deliveredSize float64
 	deliveredAt   time.Time
 	releasedSize  int64
+	// costPerDeliveredByte is the part of the limit that each byte of deliveredSize allows.
+	costPerDeliveredByte float64
 
 	lastGrantTime time.Time
 	// The rest describes the time since adjustedAt.
@@ -71,7 +73,7 @@ type window struct {
 
 func newWindow(constants settings) *window {
 	return &window{
-		settings: constants, limit: constants.initialLimit,
+		settings: constants, limit: constants.initialLimit, costPerDeliveredByte: 1,
 		waiting: fairqueue.NewScheduler[*claim](fairqueue.Config{Quantum: constants.quantum}),
 	}
 }
@@ -87,7 +89,7 @@ func (w *window) grantClaims(now time.Time) {
 		w.deliveredSize, w.deliveredAt = w.deliveredSize*math.Exp(-float64(elapsed)/float64(2*w.targetDelay)), now
 	}
 	w.deliveredSize, w.releasedSize = w.deliveredSize+float64(w.releasedSize), 0
-	limit := min(w.limit, max(int64(w.deliveredSize), w.minLimit))
+	limit := min(w.limit, max(int64(w.deliveredSize*w.costPerDeliveredByte), w.minLimit))
 	for w.waiting.Len() > 0 {
 		if w.used >= limit && len(w.held) >= minHeldCount && now.Sub(w.lastGrantTime) < probeInterval {
 			w.wasFull = w.wasFull || w.used >= w.limit
@@ -103,6 +105,13 @@ func (w *window) grantClaims(now time.Time) {
 	}
 }
 
+// recordWrite places c after the other granted claims. Claims that are granted together enter the queue in any order.
+func (w *window) recordWrite(c *claim) {
+	if index := slices.Index(w.held, c); index >= 0 {
+		w.held = append(slices.Delete(w.held, index, index+1), c)
+	}
+}
+
 // releaseClaim ends a waiting or granted claim that says nothing about the queue.
 func (w *window) releaseClaim(c *claim) {
 	if index := slices.Index(w.held, c); index >= 0 {
@@ -112,7 +121,7 @@ func (w *window) releaseClaim(c *claim) {
 	c.isReleased = true
 }
 
-// completeClaim ends a claim whose bytes have passed the queue after delay, and all that were granted earlier.
+// completeClaim ends a claim whose bytes have passed the queue after delay, and all that precede it in held.
 // baseDelay is the part of delay that remains without a queue.
 func (w *window) completeClaim(c *claim, delay, baseDelay time.Duration, now time.Time) {
 	count := slices.Index(w.held, c) + 1
