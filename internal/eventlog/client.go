@@ -34,7 +34,7 @@ var (
 // Client writes and reads the event group.
 type Client struct {
 	client *rpc.Client
-	// snapshotClient has separate connections, so that no event queues behind images.
+	// snapshotClient has separate connections, so that no event queues behind images and backgrounds.
 	snapshotClient *rpc.Client
 	membership     Membership
 

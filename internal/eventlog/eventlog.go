@@ -32,6 +32,7 @@ type Membership interface {
 	GetNode(name string) (cluster.Node, bool)
 	GetCamera(id string) (cluster.Camera, bool)
 	GetEventGroup() cluster.EventGroup
+	GetSettings() cluster.Settings
 	// IsConnected is false while no leader answers, so that the view may be outdated.
 	IsConnected() bool
 }

@@ -8,56 +8,30 @@ import (
 	"sync"
 	"time"
 
-	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
-const (
-	// StayRetention is how long a member keeps a report. It covers a failover or a restart of the capture node.
-	StayRetention = time.Minute
-	stayTimeout   = time.Second
-)
+// StayRetention is how long a record node keeps a report. It covers a failover or a restart of the capture node.
+const StayRetention = time.Minute
 
-// ExchangeStaysMethod keeps, in the memory of each member, where capture nodes last saw the objects of their alerts. A
+// ExchangeStaysMethod keeps, in the memory of a record node, where capture nodes last saw the objects of their alerts. A
 // camera's next owner can then recognize them without reaching its predecessor.
 const ExchangeStaysMethod rpc.Method[StayExchange, StayReports] = "eventlog.v1/ExchangeStays"
 
-// StayExchange replaces the reports of Node, and reads those of all nodes for Cameras.
+// StayExchange replaces the reports of Node, and reads those of all nodes for Cameras. A key of either is a camera's ID,
+// which may follow a prefix that ends with a slash.
 type StayExchange struct {
 	Node    string            `cbor:"1,keyasint"`
-	Reports map[string][]byte `cbor:"2,keyasint,omitempty"` // by camera; members do not decode them
+	Reports map[string][]byte `cbor:"2,keyasint,omitempty"` // record nodes do not decode them
 	Cameras []string          `cbor:"3,keyasint,omitempty"`
-	// Retention replaces StayRetention for Reports, unless it is zero.
+	// Retention replaces StayRetention, unless it is zero.
 	Retention time.Duration `cbor:"4,keyasint,omitempty"`
-	// PrefersReports makes the client wait for further members while all answers are empty, as a restarted member's is.
+	// PrefersReports makes the client wait for further nodes while all answers are empty, as a restarted node's is.
 	PrefersReports bool `cbor:"-"`
 }
 
-// StayReports has the latest report of each node, by camera.
+// StayReports has the latest report of each node, by camera. Those of several holders can also have earlier reports.
 type StayReports map[string][][]byte
-
-// ExchangeStays calls every member, and returns the first answer.
-func (c *Client) ExchangeStays(ctx context.Context, exchange StayExchange) (StayReports, error) {
-	group := c.getGroup()
-	members := group.ListMembers()
-	members = members[:min(len(members), 2*cluster.MaxEventGroupSize)]
-	answers := make(chan StayReports, len(members))
-	var answer StayReports
-	isComplete := func(succeeded map[string]bool) bool {
-		answer = <-answers
-		return len(answer) > 0 || !exchange.PrefersReports || len(succeeded) == len(members)
-	}
-	err := c.callMembers(ctx, members, isComplete, func(address string) error {
-		callContext, cancel := context.WithTimeout(ctx, stayTimeout)
-		defer cancel()
-		reports, err := ExchangeStaysMethod.Call(callContext, c.client, address, exchange)
-		if err == nil {
-			answers <- reports
-		}
-		return err
-	})
-	return answer, err
-}
 
 type cachedReport struct {
 	data      []byte

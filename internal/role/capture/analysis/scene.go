@@ -9,6 +9,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector/blindness"
@@ -30,9 +31,11 @@ type scene struct {
 	View    blindness.View `cbor:"2,keyasint"`
 	// SpecChecksum identifies the fields that the camera had with View. A change of them accepts another view.
 	SpecChecksum uint32 `cbor:"3,keyasint"`
-	// Background replaces Patches in the event group's copy. See motion.Analyzer.ExportBackground.
+	// Background replaces Patches in a record node's copy. See motion.Analyzer.ExportBackground.
 	Background      []byte              `cbor:"4,keyasint,omitempty"`
 	AbsorbedObjects []motion.Silhouette `cbor:"5,keyasint,omitempty"`
+	// CopiedAt orders the copies on the nodesets of successive epochs.
+	CopiedAt clock.Time `cbor:"6,keyasint,omitempty"`
 }
 
 // retainedScene is the scene of a closed lane.
@@ -87,7 +90,7 @@ func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (sce
 }
 
 // inheritScenes imports the scenes of the camera's earlier lanes, those of other nodes in the background. This node's
-// closed lane, the event group's copy and the saved one stand in for a predecessor that has none. It runs at the first picture, under
+// closed lane, the record nodes' copy and the saved one stand in for a predecessor that has none. It runs at the first picture, under
 // l.pictures.mutex and the dispatcher's.
 func (l *Lane) inheritScenes() {
 	d, cameraID, predecessor := l.dispatcher, l.camera.ID, l.camera.Owner

@@ -10,8 +10,8 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// An owner keeps a copy of its scene in the event group's memory, for a successor that cannot ask it. The copy is a stay
-// report under a key of its own and without a node, so each camera has one.
+// An owner keeps a copy of its scene in the memory of record nodes, for a successor that cannot ask it. The copy is a stay
+// report under a key of its own and without a node, so each of them has one for the camera.
 
 const (
 	sceneCopyInterval  = 30 * time.Second
@@ -28,14 +28,17 @@ type sceneCopyState struct {
 
 func getSceneKey(cameraID string) string { return "scene/" + cameraID }
 
-// readSceneCopy returns the zero value if no member has a copy.
-func (d *Dispatcher) readSceneCopy(ctx context.Context, cameraID string) (copied scene, err error) {
+// readSceneCopy returns the newest copy, or the zero value if no record node has one.
+func (d *Dispatcher) readSceneCopy(ctx context.Context, cameraID string) (newest scene, _ error) {
 	key := getSceneKey(cameraID)
-	reports, err := d.publisher.ExchangeStays(ctx, eventlog.StayExchange{Cameras: []string{key}, PrefersReports: true})
-	if len(reports[key]) > 0 {
-		err = cbor.Unmarshal(reports[key][0], &copied)
+	reports, err := d.publisher.ExchangeStays(ctx, eventlog.StayExchange{Cameras: []string{key}, Retention: sceneCopyRetention, PrefersReports: true})
+	for _, data := range reports[key] {
+		var copied scene
+		if cbor.Unmarshal(data, &copied) == nil && copied.CopiedAt >= newest.CopiedAt {
+			newest = copied
+		}
 	}
-	return copied, err
+	return newest, err
 }
 
 // copyScenes replaces the oldest copies that are due.
@@ -63,10 +66,10 @@ func (d *Dispatcher) copyScenes() {
 		s.mutex.Lock()
 		key, copied := getSceneKey(lane.camera.ID), scene{
 			View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(), Background: s.motion.ExportBackground(),
-			AbsorbedObjects: s.motion.ExportAbsorbedObjects(),
+			AbsorbedObjects: s.motion.ExportAbsorbedObjects(), CopiedAt: d.config.Clock.Now(),
 		}
 		s.mutex.Unlock()
-		d.savedScenes.setScene(lane.camera.ID, savedScene{copied, d.config.Clock.Now()})
+		d.savedScenes.setScene(lane.camera.ID, savedScene{copied, copied.CopiedAt})
 		if data, err := cbor.Marshal(copied); err == nil {
 			exchange.Reports[key] = data
 		}

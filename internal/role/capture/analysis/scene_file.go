@@ -36,7 +36,7 @@ func (s savedScene) hasExpired(now clock.Time) bool {
 	return now.Sub(s.Time).Abs() > sceneCopyRetention
 }
 
-// sceneFile has the latest scene copies that this node has made. A restart of all record nodes loses the event group's.
+// sceneFile has the latest scene copies that this node has made. A restart of all record nodes loses theirs.
 type sceneFile struct {
 	path string // or "", which keeps nothing on disk
 

@@ -13,7 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// A lane that has sent alerts copies its known ones to the event group whenever they change. A lane reads those copies
+// A lane that has sent alerts copies its known ones to record nodes whenever they change. A lane reads those copies
 // when it starts, and while a peer is silent. No alert waits for a read.
 
 // maxLinkedCount bounds the objects that compete for the interrupted alerts. Snow can be hundreds, and each raises an alert.
