@@ -50,7 +50,7 @@ type Camera struct {
 	CameraSpec
 	Cell               string         `json:"cell,omitempty" readOnly:"true" doc:"The cell that records the camera."`
 	ETag               string         `json:"etag" readOnly:"true" doc:"The value for If-Match. It changes when the camera is edited or removed."`
-	State              string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline or removed."`
+	State              string         `json:"state" readOnly:"true" doc:"connecting, recording, spooling, offline, removed, or unknown if this gateway cannot ask the capture node that may be recording it."`
 	Cause              string         `json:"cause,omitempty" readOnly:"true" doc:"The gap cause while the camera is not recorded."`
 	Message            string         `json:"message,omitempty" readOnly:"true"`
 	Warnings           []string       `json:"warnings,omitempty" readOnly:"true" doc:"Faults of the camera that cost no video, such as a wrong RTP clock."`

@@ -43,7 +43,7 @@ type CameraCounts struct {
 	// Analyzable cameras have a substream, and Analyzed ones also have a healthy analysis lane.
 	Analyzable  int `json:"analyzable"`
 	Analyzed    int `json:"analyzed"`
-	Unreachable int `json:"unreachable,omitempty" doc:"Cameras of cells that the hub does not hear, of which it is unknown whether they are recorded."`
+	Unreachable int `json:"unreachable,omitempty" doc:"Cameras of cells or capture nodes that this gateway does not hear, of which it is unknown whether they are recorded."`
 }
 
 // Storage sums the record nodes.
@@ -151,12 +151,13 @@ type Coverage struct {
 const (
 	NotRecording = "not_recording"
 	NotAnalyzed  = "not_analyzed"
+	UnknownState = "unknown"
 )
 
 // CoverageGroup is the cameras of one site that have the same problem.
 type CoverageGroup struct {
 	Site    string     `json:"site"`
-	Kind    string     `json:"kind" enum:"not_recording,not_analyzed"`
+	Kind    string     `json:"kind" enum:"not_recording,unknown,not_analyzed"`
 	Cause   string     `json:"cause"`
 	Message string     `json:"message" doc:"The message of the first camera."`
 	Since   *time.Time `json:"since" doc:"When the first camera entered this state."`

@@ -49,7 +49,7 @@ func (c *StatusCommand) Run(ctx context.Context, s *Session) error {
 func describeRecording(cameras api.CameraCounts) string {
 	text := fmt.Sprintf("%d of %d cameras", cameras.Recording, cameras.Total)
 	if cameras.Unreachable > 0 {
-		text += fmt.Sprintf(" (unknown for %d in unreachable cells)", cameras.Unreachable)
+		text += fmt.Sprintf(" (unknown for %d that this gateway cannot reach)", cameras.Unreachable)
 	}
 	return text
 }

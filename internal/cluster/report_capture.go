@@ -93,6 +93,8 @@ const (
 	CameraSpooling   CameraState = "spooling" // frames arrive and wait for storage
 	CameraOffline    CameraState = "offline"  // CameraStatus.Cause says why
 	CameraRemoved    CameraState = "removed"
+	// CameraUnknown is a gateway's state for a camera that a node beyond its reach may be recording.
+	CameraUnknown CameraState = "unknown"
 )
 
 // CameraStatus is the live state of one camera at its owner.

@@ -23,3 +23,13 @@ func SendSignal(channel chan<- struct{}) {
 	default:
 	}
 }
+
+// IsClosed reports whether channel, on which nothing is sent, is closed.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

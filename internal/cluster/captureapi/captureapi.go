@@ -9,9 +9,9 @@ import (
 // GetCameraStatus returns the live state of those requested cameras that the node owns or still writes.
 const GetCameraStatus rpc.Method[StatusRequest, []cluster.CameraStatus] = "capture.v1/GetCameraStatus"
 
-// ListRecordingCameras returns the IDs for which GetCameraStatus has cluster.CameraRecording, at a small part of its cost.
-// It is served from cluster.FormatVersion3 on.
-const ListRecordingCameras rpc.Method[rpc.Empty, []string] = "capture.v1/ListRecordingCameras"
+// SummarizeCameras returns the statuses of all cameras, at a small part of the cost of GetCameraStatus. It is served from
+// cluster.FormatVersion3 on.
+const SummarizeCameras rpc.Method[rpc.Empty, CameraSummary] = "capture.v1/SummarizeCameras"
 
 // ListNextKeyframes returns CameraStatus.NextKeyframes of the camera with the given ID, for as long as the node holds
 // any of its video.

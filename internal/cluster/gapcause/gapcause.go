@@ -14,9 +14,10 @@
 //	a new owner's refused session, after a claim that
 //	  the camera was silent or unreachable            none, since no other node had a session
 //	any other handover                                that cause, with the lowest rank
+//	none, because the owner is down                   capture_failover
 //
 // Silence is confirmed by its Gap.IsConfirmed, or if both the failed owner and the next recorder observed it. Gateways
-// list gaps by these rules, and a new owner applies them to the gap that it announces.
+// list and announce gaps by these rules, and a new owner applies them to the gap that it announces.
 package gapcause
 
 import (
@@ -71,6 +72,11 @@ type Claim struct {
 	Cause   cluster.GapCause
 	Message string
 	Rank    Rank
+}
+
+// ClaimOwnerDown returns the claim for the time from downSince, in which no node observes the camera.
+func ClaimOwnerDown(downSince clock.Time) Claim {
+	return Claim{downSince, cluster.CauseCaptureFailover, "the camera's capture node is down", RankCurrent}
 }
 
 // Part is a part of a hole with one cause.

@@ -164,7 +164,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	workers.Go(func() { declareDecodingCost(workerContext, control, shared.dispatcher, capacity) })
 
 	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway.Or(rpc.FromCapture), cameras.getCameraStatus)
-	captureapi.ListRecordingCameras.Handle(env.Server, rpc.FromGateway, cameras.listRecordingCameras)
+	captureapi.SummarizeCameras.Handle(env.Server, rpc.FromGateway, cameras.summarizeCameras)
 	captureapi.ListNextKeyframes.Handle(env.Server, rpc.FromCapture, cameras.listNextKeyframes)
 	captureapi.ServeLive(env.Server, cameras.findLiveFeed)
 	captureapi.Probe.Handle(env.Server, rpc.FromGateway, shared.probeStream)

@@ -138,22 +138,26 @@ func startCaptureNode(t testing.TB, controlCluster *controltest.Cluster, name st
 		eventpublisher.New(env.GetEventEnvironment(), control)
 	t.Cleanup(f.sender.Close)
 	t.Cleanup(f.publisher.Close)
-	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway,
-		func(ctx context.Context, request captureapi.StatusRequest) (statuses []cluster.CameraStatus, _ error) {
-			f.statusCalls.Add(1)
-			if request.OnlyUnstored && f.refusalCount.Add(-1) >= 0 {
-				return nil, context.Canceled
+	getStatuses := func(ctx context.Context, request captureapi.StatusRequest) (statuses []cluster.CameraStatus, _ error) {
+		f.statusCalls.Add(1)
+		if request.OnlyUnstored && f.refusalCount.Add(-1) >= 0 {
+			return nil, context.Canceled
+		}
+		if f.isPaused.Load() {
+			<-ctx.Done()
+		}
+		for id, status := range f.statuses.Range {
+			if len(request.Cameras) == 0 || request.Cameras[0] == id {
+				statuses = append(statuses, status.(cluster.CameraStatus))
 			}
-			if f.isPaused.Load() {
-				<-ctx.Done()
-			}
-			for id, status := range f.statuses.Range {
-				if len(request.Cameras) == 0 || request.Cameras[0] == id {
-					statuses = append(statuses, status.(cluster.CameraStatus))
-				}
-			}
-			return statuses, ctx.Err()
-		})
+		}
+		return statuses, ctx.Err()
+	}
+	captureapi.GetCameraStatus.Handle(env.Server, rpc.FromGateway, getStatuses)
+	captureapi.SummarizeCameras.Handle(env.Server, rpc.FromGateway, func(ctx context.Context, _ rpc.Empty) (captureapi.CameraSummary, error) {
+		statuses, err := getStatuses(ctx, captureapi.StatusRequest{})
+		return captureapi.NewCameraSummary(statuses), err
+	})
 	captureapi.Probe.Handle(env.Server, rpc.FromGateway,
 		func(_ context.Context, request captureapi.ProbeRequest) (captureapi.ProbeResult,
 			error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/gapcause"
 	"github.com/faircam/faircam/internal/eventlog"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
@@ -20,15 +21,17 @@ import (
 
 const (
 	gapCheckInterval = 3 * time.Second
-	// gapSweepInterval is how often every camera is checked, for the announcements of gateways that have failed since.
+	// gapSweepInterval is how often the changed cameras are checked, for the announcements of gateways that have failed since.
 	gapSweepInterval = 10 * time.Minute
+	// maxSweptCameraCount bounds the event group's reads in one gapCheckInterval of a sweep.
+	maxSweptCameraCount = 150
 	// checkedGapEventCount is the number of a camera's latest gap events that a check reads.
 	checkedGapEventCount = 64
 )
 
 // ownerlessGapAnnouncer publishes the beginnings of the gaps that no capture node can announce, and the ends that no
 // capture node has announced. It derives those from the stored events and the log, so any gateway ends an announcement
-// of any other. All gateways give an event the same ID.
+// of any other. All gateways give an event the same ID. The causes are those of the gap list.
 type ownerlessGapAnnouncer struct {
 	control     *controlclient.Client
 	publisher   *eventpublisher.Publisher
@@ -37,9 +40,15 @@ type ownerlessGapAnnouncer struct {
 	eventReader *eventReader
 	recordings  *recordingIndex
 
+	// Only runChecks uses these. unswept is the rest of the current sweep, and sweptRevisions are those of the view at the
+	// starts of the last two, the older first.
+	unswept        []string
+	sweptRevisions [2]int64
+
 	mutex sync.Mutex
-	// unrecorded cameras are checked once they are recorded again, and unchecked ones in the next pass.
-	unrecorded, unchecked map[string]bool
+	// unrecorded has the view's revision at the start of each outage. Such a camera is checked only once it is recorded again.
+	unrecorded map[string]int64
+	unchecked  map[string]bool // in the next pass
 	// announcedStarts are this gateway's announcements by camera, which may not be stored yet.
 	announcedStarts map[string][]clock.Time
 }
@@ -48,7 +57,7 @@ func newOwnerlessGapAnnouncer(recordings *recordingIndex, publisher *eventpublis
 	return &ownerlessGapAnnouncer{
 		control: recordings.control, publisher: publisher, reader: recordings.reader, cameras: recordings.cameras,
 		eventReader: recordings.eventReader, recordings: recordings,
-		unrecorded: map[string]bool{}, unchecked: map[string]bool{}, announcedStarts: map[string][]clock.Time{},
+		unrecorded: map[string]int64{}, unchecked: map[string]bool{}, announcedStarts: map[string][]clock.Time{},
 	}
 }
 
@@ -57,13 +66,15 @@ func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, id := range change.Cameras {
+		camera, _ := a.control.GetCamera(id)
 		if change.Healthy {
+			if len(a.announcedStarts[id]) > 0 || a.mayHaveLostOwner(&camera, a.unrecorded[id]) {
+				a.unchecked[id] = true
+			}
 			delete(a.unrecorded, id)
-			a.unchecked[id] = true
 			continue
 		}
-		a.unrecorded[id] = true
-		camera, _ := a.control.GetCamera(id)
+		a.unrecorded[id] = a.control.GetRevision()
 		if owner, _ := a.control.GetNode(camera.Owner); owner.DownSince != 0 {
 			a.announcedStarts[id] = append(a.announcedStarts[id], owner.DownSince)
 			a.publisher.Publish(newOwnerlessGapEvent(id, owner.DownSince, 0))
@@ -71,27 +82,42 @@ func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
 	}
 }
 
+// mayHaveLostOwner is false if camera has had the same running owner since revision.
+func (a *ownerlessGapAnnouncer) mayHaveLostOwner(camera *cluster.Camera, revision int64) bool {
+	owner, _ := a.control.GetNode(camera.Owner)
+	return owner.DownSince != 0 || max(camera.Revision, owner.Revision) > revision
+}
+
 func (a *ownerlessGapAnnouncer) runChecks(ctx context.Context) {
 	for lastSweep := (time.Time{}); concurrency.Sleep(ctx, gapCheckInterval); {
-		isSweep := time.Since(lastSweep) >= gapSweepInterval
-		if isSweep {
+		if time.Since(lastSweep) >= gapSweepInterval && len(a.unswept) == 0 {
 			lastSweep = time.Now()
+			a.startSweep()
 		}
-		a.checkCameras(ctx, isSweep)
+		a.checkCameras(ctx)
 	}
 }
 
-// checkCameras ends the announcements of the unchecked cameras or, if isSweep, of all.
-func (a *ownerlessGapAnnouncer) checkCameras(ctx context.Context, isSweep bool) {
-	var ids []string
-	a.mutex.Lock()
-	if isSweep {
-		for _, camera := range a.cameras.List() {
-			a.unchecked[camera.ID] = true
+// startSweep covers each change twice, because another gateway's announcement may not have been stored the first time.
+func (a *ownerlessGapAnnouncer) startSweep() {
+	revision, cameras := a.control.GetRevision(), a.cameras.List()
+	for index := range cameras {
+		if a.mayHaveLostOwner(&cameras[index], a.sweptRevisions[0]) {
+			a.unswept = append(a.unswept, cameras[index].ID)
 		}
 	}
+	a.sweptRevisions = [2]int64{a.sweptRevisions[1], revision}
+}
+
+// checkCameras ends the announcements of the unchecked cameras, and of the next ones of the sweep.
+func (a *ownerlessGapAnnouncer) checkCameras(ctx context.Context) {
+	var ids []string
+	a.mutex.Lock()
+	for count := 0; count < maxSweptCameraCount && len(a.unswept) > 0; count++ {
+		a.unchecked[a.unswept[0]], a.unswept = true, a.unswept[1:]
+	}
 	for id := range a.unchecked {
-		if !a.unrecorded[id] {
+		if _, isUnrecorded := a.unrecorded[id]; !isUnrecorded {
 			ids = append(ids, id)
 		}
 	}
@@ -146,10 +172,22 @@ func (a *ownerlessGapAnnouncer) endAnnouncements(ctx context.Context, id string,
 		if end, isOpen := a.findGapEnd(ctx, &camera, start); isOpen {
 			openStarts = append(openStarts, start)
 		} else if end != 0 {
-			a.publisher.Publish(newOwnerlessGapEvent(id, start, end))
+			a.publisher.Publish(a.buildEndEvent(ctx, &camera, start, end))
 		}
 	}
 	return openStarts, nil
+}
+
+// buildEndEvent gives the event the cause that the gap list has at start, if it has one.
+func (a *ownerlessGapAnnouncer) buildEndEvent(ctx context.Context, camera *cluster.Camera, start, end clock.Time) cluster.Event {
+	event := newOwnerlessGapEvent(camera.ID, start, end)
+	if start < end {
+		listed, _ := a.recordings.readCoverage(ctx, camera, clock.Interval{Start: start, End: start + 1}, marginRunCount)
+		for _, gap := range listed.gaps {
+			event.Gap.Cause, event.Gap.Message = gap.Cause, gap.Message
+		}
+	}
+	return event
 }
 
 // findGapEnd returns start if the owner was only cut off: it announces any frames that it lacks. The end is zero if the
@@ -173,9 +211,10 @@ func (a *ownerlessGapAnnouncer) findGapEnd(ctx context.Context, camera *cluster.
 }
 
 func newOwnerlessGapEvent(camera string, start, end clock.Time) cluster.Event {
+	claim := gapcause.ClaimOwnerDown(start)
 	return cluster.Event{
 		Type: cluster.EventGap, Camera: camera, Time: start,
 		ID:  fmt.Sprintf("%x-%x%s%s", int64(start), int64(end), cluster.GapNodeSeparator, cluster.GatewayGapNode),
-		Gap: &cluster.Gap{Cause: cluster.CauseCaptureFailover, Message: "the camera's capture node is down", End: end},
+		Gap: &cluster.Gap{Cause: claim.Cause, Message: claim.Message, End: end},
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestAnnouncedGapIsWithdrawnWhenTheCameraIsHealthyAgain(t *testing.T) {
 	require.Equal(t, []clock.Time{owner.DownSince}, announcer.announcedStarts["a"])
 	announcer.handleChange(api.Health{Cameras: []string{"a"}, Healthy: true})
 	waitUntil(t, "this announcer has ended its announcement", func() bool {
-		announcer.checkCameras(t.Context(), false)
+		announcer.checkCameras(t.Context())
 		return len(announcer.announcedStarts["a"]) == 0
 	})
 	events := f.waitForGapEvents("a", 2)
@@ -103,4 +104,37 @@ func TestAnnouncedGapIsEndedByAnyGateway(t *testing.T) {
 		require.ElementsMatch(t, []clock.Time{0, expectedEnd}, []clock.Time{events[0].Gap.End, events[1].Gap.End}, id)
 	}
 	other.waitForGapEvents("down", 1)
+}
+
+func TestOnlyCamerasThatMayHaveLostTheirOwnerAreChecked(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.putCamera("unchanged", "")
+	announcer := newOwnerlessGapAnnouncer(f.server.recordings, f.server.publisher)
+	announcer.sweptRevisions[0] = math.MaxInt64
+	announcer.startSweep()
+	require.Empty(t, announcer.unswept)
+	announcer.startSweep()
+	require.Equal(t, []string{"unchanged"}, announcer.unswept, "it has changed since revision 0")
+
+	announcer.unrecorded["unchanged"] = math.MaxInt64
+	announcer.handleChange(api.Health{Cameras: []string{"unchanged"}, Healthy: true})
+	require.Empty(t, announcer.unchecked, "the outage of a camera with a running owner costs no read")
+}
+
+func TestEndOfAnAnnouncedGapHasTheListedCause(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	frames := newOpaqueFrames(f.putCamera("a", ""), 3*time.Second, 100)
+	waitUntil(t, "the frames are in the past", func() bool { return f.server.env.Clock.Now() > frames[len(frames)-1].Time })
+	f.recordFrames("a", frames[:25], 25)
+	f.recordFrames("a", frames[50:], 25)
+	require.NoError(t, f.publisher.Store(t.Context(), cluster.Event{
+		Type: cluster.EventGap, Camera: "a", ID: "standby", Time: frames[25].Time, Gap: &cluster.Gap{Cause: cluster.CauseAuthenticationFailed},
+	}))
+	camera, _ := f.server.control.GetCamera("a")
+	announcer := newOwnerlessGapAnnouncer(f.server.recordings, f.server.publisher)
+	waitUntil(t, "the end has the observed cause", func() bool {
+		return announcer.buildEndEvent(t.Context(), &camera, frames[30].Time, frames[50].Time).Gap.Cause == cluster.CauseAuthenticationFailed
+	})
 }

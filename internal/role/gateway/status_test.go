@@ -58,7 +58,7 @@ func TestRequestsDoNotEachWaitForAPausedCaptureNode(t *testing.T) {
 	f.recordHistory()
 	f.isPaused.Store(true)
 	for range 50 {
-		require.Contains(t, f.get("/cameras").body, `"state":"offline","cause":"capture_failover"`)
+		require.Contains(t, f.get("/cameras").body, `"state":"unknown"`)
 	}
 	require.Less(t, f.statusCalls.Load(), int64(10))
 }

@@ -60,7 +60,7 @@ export type CameraSpec = Narrow<schema.CameraSpec, CameraDefaults>;
 export type Camera = Narrow<
   schema.Camera,
   CameraDefaults & {
-    state: 'connecting' | 'recording' | 'spooling' | 'offline' | 'removed';
+    state: 'connecting' | 'recording' | 'spooling' | 'offline' | 'removed' | 'unknown';
     analysis_state: 'healthy' | 'unhealthy' | 'disabled';
   }
 >;

@@ -79,7 +79,7 @@ func appendClaims(claims []gapcause.Claim, facts Facts, h hole) []gapcause.Claim
 		claims = append(claims, buildCurrentClaim(status, claims))
 	}
 	if h.End == clock.MaxTime && facts.Status == nil && facts.OwnerDownSince > h.Start {
-		claims = append(claims, gapcause.Claim{Time: facts.OwnerDownSince, Cause: cluster.CauseCaptureFailover, Rank: gapcause.RankCurrent})
+		claims = append(claims, gapcause.ClaimOwnerDown(facts.OwnerDownSince))
 	}
 	return claims
 }

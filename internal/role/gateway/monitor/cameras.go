@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -56,6 +57,8 @@ type Cameras struct {
 	control Control
 	clock   *clock.Clock
 	reports *reportCache
+	// ownerCount is the number of capture nodes in the latest summary.
+	ownerCount atomic.Int64
 
 	mutex    sync.Mutex
 	revision int64
@@ -65,6 +68,7 @@ type Cameras struct {
 	coverage         api.Coverage
 	coverageTime     time.Time
 	coverageRevision int64
+	specDigests      map[string]specDigest // by camera ID
 }
 
 // NewCameras returns a reader that asks capture nodes through client.
@@ -84,7 +88,7 @@ func (c *Cameras) List() []cluster.Camera {
 
 // GetStatus returns one camera's current state with its stage statistics.
 func (c *Cameras) GetStatus(ctx context.Context, camera *cluster.Camera) Camera {
-	return c.collectStatuses(ctx, []*cluster.Camera{camera}, reportKey{camera: camera.ID, includeStages: true})[0]
+	return c.collectStatuses(ctx, []*cluster.Camera{camera}, reportKey{camera: camera.ID, includeStages: true}, reuseAge)[0]
 }
 
 // FetchUnstoredIntervals returns the times of the video of a camera that the named capture node may still add to the log.
@@ -100,15 +104,15 @@ func (c *Cameras) FetchUnstoredIntervals(ctx context.Context, cameraID, nodeName
 
 // GetStatuses returns the state of many cameras, with at most one call to each capture node.
 func (c *Cameras) GetStatuses(ctx context.Context, cameras []*cluster.Camera, includeStages bool) []Camera {
-	return c.collectStatuses(ctx, cameras, reportKey{includeStages: includeStages})
+	return c.collectStatuses(ctx, cameras, reportKey{includeStages: includeStages}, reuseAge)
 }
 
-func (c *Cameras) collectStatuses(ctx context.Context, cameras []*cluster.Camera, key reportKey) []Camera {
+func (c *Cameras) collectStatuses(ctx context.Context, cameras []*cluster.Camera, key reportKey, maxAge time.Duration) []Camera {
 	fetches := map[string]*reportFetch{}
 	for _, camera := range cameras {
 		for _, key.node = range listReporters(camera) {
 			if key.node != "" && fetches[key.node] == nil {
-				fetches[key.node] = c.reports.startFetch(key)
+				fetches[key.node] = c.reports.startFetch(key, maxAge)
 			}
 		}
 	}
@@ -116,15 +120,36 @@ func (c *Cameras) collectStatuses(ctx context.Context, cameras []*cluster.Camera
 	for node, fetch := range fetches {
 		reports[node] = fetch.waitForReport(ctx)
 	}
-	live := make([]Camera, len(cameras))
+	isDown := make(map[string]bool, len(fetches))
+	for name := range fetches {
+		node, _ := c.control.GetNode(name)
+		isDown[name] = node.DownSince != 0
+	}
+	live, isConnected := make([]Camera, len(cameras)), c.control.IsConnected()
 	for index, camera := range cameras {
 		reporters := listReporters(camera)
 		live[index] = selectStatus(camera, reports[reporters[0]][camera.ID], reports[reporters[1]][camera.ID])
-		if owner, _ := c.control.GetNode(camera.Owner); owner.DownSince != 0 {
+		if !live[index].IsReported && (!isConnected || reports[camera.Owner] == nil && !isDown[camera.Owner]) {
+			live[index].markUnknown(isConnected)
+		} else if isDown[camera.Owner] {
 			live[index].markOutdatedLane(c.clock.Now())
 		}
 	}
 	return live
+}
+
+// markUnknown replaces the derived state offline, where neither the owner nor a leader has said that the camera is not recorded.
+func (c *Camera) markUnknown(isConnected bool) {
+	if c.Status.State != cluster.CameraOffline || c.Owner == "" {
+		return
+	}
+	c.Status.State, c.Status.Cause = cluster.CameraUnknown, ""
+	c.Status.Message = fmt.Sprintf("capture node %s does not answer this gateway: check that node unless the camera moves "+
+		"within seconds, or use another gateway", c.Owner)
+	if !isConnected {
+		c.Status.Message = fmt.Sprintf("neither capture node %s nor a control leader tells this gateway about the camera: "+
+			"check those nodes and the network, or use another gateway", c.Owner)
+	}
 }
 
 // markOutdatedLane makes the lane of an owner that is cut off from control unhealthy, if it has missed an arming or new settings.

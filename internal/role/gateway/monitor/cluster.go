@@ -25,6 +25,7 @@ const (
 // Control is the part of *controlplane.Client that monitoring reads.
 type Control interface {
 	GetRevision() int64
+	IsConnected() bool
 	ListCameras() []cluster.Camera
 	GetCamera(id string) (cluster.Camera, bool)
 	GetNode(name string) (cluster.Node, bool)

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -18,12 +18,15 @@ import (
 // causeAnalysisUnhealthy is the cause of the api.NotAnalyzed groups whose cameras are not blind.
 const causeAnalysisUnhealthy = "analysis_unhealthy"
 
+// causeCaptureUnreachable is the cause of the api.UnknownState groups.
+const causeCaptureUnreachable = "capture_unreachable"
+
 type groupKey struct {
 	site, kind, cause string
 }
 
 // GetCoverage returns the coverage of the sites that includesSite accepts. All callers within
-// reuseAge share one pass over the cameras, unless the view has changed.
+// getSummaryAge share one pass over the cameras, unless the view has changed.
 func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
 	coverage := c.getClusterCoverage()
 	coverage.Groups = slices.DeleteFunc(slices.Clone(coverage.Groups), func(group api.CoverageGroup) bool {
@@ -37,6 +40,7 @@ func (c *Cameras) GetCoverage(includesSite func(string) bool) api.Coverage {
 		coverage.Cameras.Recording += site.Recording
 		coverage.Cameras.Analyzable += site.Analyzable
 		coverage.Cameras.Analyzed += site.Analyzed
+		coverage.Cameras.Unreachable += site.Unreachable
 	}
 	return coverage
 }
@@ -45,29 +49,44 @@ func (c *Cameras) getClusterCoverage() api.Coverage {
 	c.coverageMutex.Lock()
 	defer c.coverageMutex.Unlock()
 	revision := c.control.GetRevision()
-	if revision == c.coverageRevision && time.Since(c.coverageTime) < reuseAge {
+	if revision == c.coverageRevision && time.Since(c.coverageTime) < c.getSummaryAge() {
 		return c.coverage
 	}
-	all := c.List()
-	admitted := make([]*cluster.Camera, 0, len(all))
-	for index := range all {
-		if all[index].RemovedAt == 0 {
-			admitted = append(admitted, &all[index])
-		}
-	}
-	c.coverage = c.computeCoverage(c.GetStatuses(context.Background(), admitted, false), c.clock.Now())
+	c.coverage = c.computeCoverage(c.summarizeCameras(), c.clock.Now())
 	c.coverageTime, c.coverageRevision = time.Now(), revision
 	return c.coverage
+}
+
+// getSummaryAge returns how long the summary of a capture node is reused.
+func (c *Cameras) getSummaryAge() time.Duration {
+	return max(reuseAge, time.Duration(c.ownerCount.Load())*time.Second/maxSummaryRate)
+}
+
+// summarizeCameras returns the admitted cameras. The statuses of those without a problem have only their states.
+func (c *Cameras) summarizeCameras() []Camera {
+	all := c.List()
+	admitted, owners := make([]*cluster.Camera, 0, len(all)), map[string]struct{}{}
+	for index := range all {
+		if all[index].RemovedAt == 0 {
+			admitted, owners[all[index].Owner] = append(admitted, &all[index]), struct{}{}
+		}
+	}
+	c.ownerCount.Store(int64(len(owners)))
+	return c.collectStatuses(context.Background(), admitted, reportKey{isSummary: true}, c.getSummaryAge())
 }
 
 // computeCoverage counts each site's cameras and groups those with a problem. A camera is in at most one group:
 // one that is not recorded is not listed again as not analyzed.
 func (c *Cameras) computeCoverage(cameras []Camera, now clock.Time) api.Coverage {
 	coverage := api.Coverage{Time: now.Std(), Groups: []api.CoverageGroup{}, Sites: []api.SiteCoverage{}}
-	siteIndexes, groupIndexes := map[string]int{}, map[groupKey]int{}
+	siteIndexes, groupIndexes, siteDigests := map[string]int{}, map[groupKey]int{}, map[string]uint64{}
+	if c.specDigests == nil || len(c.specDigests) > 2*len(cameras) {
+		c.specDigests = map[string]specDigest{}
+	}
 	for _, camera := range cameras {
 		site := findOrAppend(&coverage.Sites, siteIndexes, camera.Spec.Site, api.SiteCoverage{Site: camera.Spec.Site})
 		c.addToSite(site, camera, now)
+		siteDigests[site.Site] += c.getSpecDigest(camera.Camera)
 		key, message, since := classifyProblem(camera, now)
 		if key.kind == "" {
 			continue
@@ -80,14 +99,19 @@ func (c *Cameras) computeCoverage(cameras []Camera, now clock.Time) api.Coverage
 			group.Since = api.ConvertOptionalTime(since)
 		}
 	}
+	for site, index := range siteIndexes {
+		coverage.Sites[index].CamerasETag = fmt.Sprintf("%016x", siteDigests[site])
+	}
 	slices.SortFunc(coverage.Sites, func(a, b api.SiteCoverage) int { return cmp.Compare(a.Site, b.Site) })
 	slices.SortFunc(coverage.Groups, CompareGroups)
 	return coverage
 }
 
+var groupKinds = []string{api.NotRecording, api.UnknownState, api.NotAnalyzed}
+
 // CompareGroups orders api.Coverage.Groups.
 func CompareGroups(a, b api.CoverageGroup) int {
-	return cmp.Or(cmp.Compare(b.Kind, a.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site),
+	return cmp.Or(slices.Index(groupKinds, a.Kind)-slices.Index(groupKinds, b.Kind), len(b.Cameras)-len(a.Cameras), cmp.Compare(a.Site, b.Site),
 		cmp.Compare(a.Cause, b.Cause))
 }
 
@@ -110,10 +134,23 @@ func (c *Cameras) addToSite(site *api.SiteCoverage, camera Camera, now clock.Tim
 	if camera.Status.HasPendingCredentials {
 		site.CamerasWithPendingCredentials = append(site.CamerasWithPendingCredentials, camera.ID)
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s %q %q %q %v %s %s", site.CamerasETag, camera.ID, spec.Name,
-		cameraspec.RedactURL(spec.MainURL), cameraspec.RedactURL(spec.SubURL), spec.BitrateMbps,
-		spec.Priority, spec.Detector))
-	site.CamerasETag = hex.EncodeToString(digest[:8])
+}
+
+// specDigest is a camera's term of api.SiteCoverage.CamerasETag at one revision.
+type specDigest struct {
+	revision int64
+	digest   uint64
+}
+
+func (c *Cameras) getSpecDigest(camera *cluster.Camera) uint64 {
+	cached, found := c.specDigests[camera.ID]
+	if spec := &camera.Spec; !found || cached.revision != camera.Revision {
+		digest := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q %v %s %s", camera.ID, spec.Name, cameraspec.RedactURL(spec.MainURL),
+			cameraspec.RedactURL(spec.SubURL), spec.BitrateMbps, spec.Priority, spec.Detector))
+		cached = specDigest{camera.Revision, binary.BigEndian.Uint64(digest[:])}
+		c.specDigests[camera.ID] = cached
+	}
+	return cached.digest
 }
 
 // ListUnscheduledZones returns the indexes of the zones whose schedules do not arm them at now.
@@ -146,8 +183,11 @@ func findOrAppend[Key comparable, T any](items *[]T, indexes map[Key]int, key Ke
 
 func countCamera(counts *api.CameraCounts, camera Camera) {
 	counts.Total++
-	if camera.Status.State == cluster.CameraRecording {
+	switch camera.Status.State {
+	case cluster.CameraRecording:
 		counts.Recording++
+	case cluster.CameraUnknown:
+		counts.Unreachable++
 	}
 	analysisState := camera.GetAnalysisState()
 	if analysisState != api.AnalysisDisabled {
@@ -162,6 +202,8 @@ func countCamera(counts *api.CameraCounts, camera Camera) {
 func classifyProblem(camera Camera, now clock.Time) (key groupKey, message string, since clock.Time) {
 	site, status := camera.Spec.Site, camera.Status
 	switch {
+	case status.State == cluster.CameraUnknown:
+		return groupKey{site, api.UnknownState, causeCaptureUnreachable}, status.Message, 0
 	case status.State == cluster.CameraSpooling:
 		return groupKey{site, api.NotRecording, string(cmp.Or(status.Cause, cluster.CauseStorageUnavailable))},
 			cmp.Or(status.Message, "video waits on the capture node for two record nodes: check the record nodes"),

@@ -72,7 +72,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, site := range coverage.Sites {
 		addGauge(camerasMetric, float64(site.Total), site.Site)
-		addGauge(notRecordingMetric, float64(site.Total-site.Recording), site.Site)
+		addGauge(notRecordingMetric, float64(site.Total-site.Recording-site.Unreachable), site.Site)
 		addGauge(notAnalyzedMetric, float64(site.Analyzable-site.Analyzed), site.Site)
 	}
 }

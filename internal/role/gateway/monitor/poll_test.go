@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ type polledView struct {
 	singleCameraView
 	cameras        []cluster.Camera
 	clusterVersion int
+	summaryCount   atomic.Int64
 }
 
 func (v *polledView) GetSettings() cluster.Settings {
@@ -35,7 +37,6 @@ func newPolledCameras(t testing.TB, nodeCount, clusterVersion int) *Cameras {
 		name := fmt.Sprint("capture-", nodeIndex)
 		capture := network.NewEnv(t, name, cluster.RoleCapture)
 		var statuses []cluster.CameraStatus
-		var recordingIDs []string
 		for index := range 40 {
 			id, now := fmt.Sprint(name, "-camera-", index), capture.Clock.Now()
 			view.cameras = append(view.cameras, cluster.Camera{ID: id, Owner: name, LastEpoch: 1, Spec: cluster.CameraSpec{
@@ -45,14 +46,17 @@ func newPolledCameras(t testing.TB, nodeCount, clusterVersion int) *Cameras {
 				Camera: id, State: cluster.CameraOffline, AcknowledgedUntil: now, ReceivedUntil: now, Analysis: cluster.LaneStatus{Healthy: true},
 			})
 			if index > 0 {
-				statuses[index].State, recordingIDs = cluster.CameraRecording, append(recordingIDs, id)
+				statuses[index].State = cluster.CameraRecording
 			}
 		}
 		captureapi.GetCameraStatus.Handle(capture.Server, rpc.FromGateway,
 			func(context.Context, captureapi.StatusRequest) ([]cluster.CameraStatus, error) { return statuses, nil })
 		if clusterVersion >= cluster.FormatVersion3 {
-			captureapi.ListRecordingCameras.Handle(capture.Server, rpc.FromGateway,
-				func(context.Context, rpc.Empty) ([]string, error) { return recordingIDs, nil })
+			captureapi.SummarizeCameras.Handle(capture.Server, rpc.FromGateway,
+				func(context.Context, rpc.Empty) (captureapi.CameraSummary, error) {
+					view.summaryCount.Add(1)
+					return captureapi.NewCameraSummary(statuses), nil
+				})
 		}
 	}
 	gateway := network.NewEnv(t, "gateway", cluster.RoleGateway)
@@ -68,6 +72,26 @@ func TestPollFindsTheUnrecordedCamerasInEachClusterVersion(t *testing.T) {
 			}, newPolledCameras(t, 2, version).findUnrecorded().Groups)
 		})
 	}
+}
+
+func TestCoverageIsTheSameFromSummariesAndFromWholeStatuses(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		expected := newPolledCameras(t, 2, cluster.FormatVersion2).getClusterCoverage()
+		actual := newPolledCameras(t, 2, cluster.FormatVersion3).getClusterCoverage()
+		require.Equal(t, api.CameraCounts{Total: 40, Recording: 39, Analyzable: 40, Analyzed: 40}, actual.Sites[0].CameraCounts)
+		require.Equal(t, []any{expected.Sites, expected.Groups}, []any{actual.Sites, actual.Groups})
+	})
+}
+
+func TestCallsForSummariesAreBoundedWhateverTheClientsAsk(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		cameras := newPolledCameras(t, 200, cluster.FormatVersion3)
+		for range 20 {
+			cameras.getClusterCoverage()
+			time.Sleep(time.Second / 20)
+		}
+		require.EqualValues(t, maxSummaryRate, cameras.control.(*polledView).summaryCount.Load())
+	})
 }
 
 // BenchmarkPoll compares a gateway's periodic poll of 24,000 cameras with a whole coverage. It includes the capture nodes' encoding.

@@ -104,23 +104,3 @@ func reconcileProblems(previous, current []api.Health, now time.Time) []api.Heal
 	}
 	return changes
 }
-
-// AddCoverage sets the status's camera counts, and adds a problem for the cameras that have not been recorded for
-// longer than a failover takes.
-func AddCoverage(status *api.Status, coverage api.Coverage) {
-	status.Cameras = coverage.Cameras
-	problem, count := api.Health{Time: status.Time, Kind: kindNotRecording}, 0
-	for _, group := range coverage.Groups {
-		if group.Kind == api.NotRecording && (group.Since == nil || status.Time.Sub(*group.Since) > maxFailoverDuration) {
-			count += len(group.Cameras)
-			if group.Since != nil && group.Since.Before(problem.Time) {
-				problem.Time = *group.Since
-			}
-		}
-	}
-	if count > 0 {
-		problem.Message = fmt.Sprintf("%d of %d cameras are not recorded: see `faircam camera list --failing`", count,
-			coverage.Cameras.Total)
-		status.Problems, status.Healthy = append(slices.Clone(status.Problems), problem), false
-	}
-}

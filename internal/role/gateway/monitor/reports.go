@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -14,7 +15,9 @@ const (
 	fetchTimeout = 3 * time.Second
 	// reuseAge is how long a node's report on all its cameras answers further requests.
 	reuseAge = 250 * time.Millisecond
-	// fallbackAge is how long such a report stands in for a later one that is overdue or has failed.
+	// maxSummaryRate bounds a gateway's calls per second for summaries, which are therefore reused longer above 100 nodes.
+	maxSummaryRate = 400
+	// fallbackAge is how long a report stands in for a later one that is overdue or has failed.
 	fallbackAge = 2 * time.Second
 	// Requests wait responsiveWait for a node, counted from the start of the shared fetch. They wait
 	// only suspectWait for a node that is down or whose previous fetch failed or was overdue.
@@ -29,8 +32,8 @@ type reportKey struct {
 	node          string
 	camera        string // empty selects all the node's cameras
 	includeStages bool
-	// onlyRecording lets the report omit all but the State of the cameras that are recording.
-	onlyRecording bool
+	// isSummary lets the report be a captureapi.CameraSummary.
+	isSummary bool
 }
 
 // reportFetch is one call to a capture node, shared by concurrent requests.
@@ -59,15 +62,16 @@ func newReportCache(control Control, client *rpc.Client) *reportCache {
 	}
 }
 
-func (c *reportCache) startFetch(key reportKey) *reportFetch {
+// startFetch returns the previous fetch of key while it runs, or is younger than maxAge.
+func (c *reportCache) startFetch(key reportKey, maxAge time.Duration) *reportFetch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previous := c.fetches[key]
-	if previous != nil && (!isClosed(previous.done) || time.Since(previous.startedAt) < reuseAge) {
+	if previous != nil && (!concurrency.IsClosed(previous.done) || time.Since(previous.startedAt) < maxAge) {
 		return previous
 	}
 	fetch := &reportFetch{startedAt: time.Now(), overdue: make(chan struct{}), done: make(chan struct{})}
-	if previous != nil && time.Since(previous.startedAt) < fallbackAge {
+	if previous != nil && time.Since(previous.startedAt) < fallbackAge+maxAge-reuseAge {
 		fetch.fallback = previous.report
 	}
 	c.fetches[key] = fetch
@@ -105,13 +109,11 @@ func (c *reportCache) runFetch(key reportKey, fetch *reportFetch, address string
 }
 
 func (c *reportCache) fetchReport(ctx context.Context, key reportKey, address string) (nodeReport, error) {
-	if key.onlyRecording && c.control.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
-		ids, err := captureapi.ListRecordingCameras.Call(ctx, c.client, address, rpc.Empty{})
-		report, recording := make(nodeReport, len(ids)), &cluster.CameraStatus{State: cluster.CameraRecording}
-		for _, id := range ids {
-			report[id] = recording
-		}
-		return report, err
+	// markOutdatedLane needs the whole status from a node that is down.
+	node, _ := c.control.GetNode(key.node)
+	if key.isSummary && node.DownSince == 0 && c.control.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
+		summary, err := captureapi.SummarizeCameras.Call(ctx, c.client, address, rpc.Empty{})
+		return summary.GetStatuses(), err
 	}
 	request := captureapi.StatusRequest{IncludeStages: key.includeStages}
 	if key.camera != "" {
@@ -132,17 +134,8 @@ func (f *reportFetch) waitForReport(ctx context.Context) nodeReport {
 	case <-f.overdue:
 	case <-ctx.Done():
 	}
-	if isClosed(f.done) && f.report != nil {
+	if concurrency.IsClosed(f.done) && f.report != nil {
 		return f.report
 	}
 	return f.fallback
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
-	}
 }

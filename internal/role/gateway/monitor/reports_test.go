@@ -23,6 +23,8 @@ type singleCameraView struct{ Control }
 
 func (singleCameraView) GetRevision() int64 { return 1 }
 
+func (singleCameraView) IsConnected() bool { return true }
+
 func (singleCameraView) GetSettings() cluster.Settings { return cluster.Settings{} }
 
 func (singleCameraView) ListCameras() []cluster.Camera { return []cluster.Camera{testCamera} }

@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,38 +15,42 @@ import (
 
 const (
 	kindNotRecording = "cameras_not_recording"
+	kindUnknown      = "cameras_unknown"
 	// coveragePollInterval is longer than pollInterval, because each poll asks every capture node.
 	coveragePollInterval = maxFailoverDuration / 2
 )
+
+// cameraProblems describes the problem of the cameras in the coverage groups of each kind.
+var cameraProblems = []struct{ groupKind, kind, condition string }{
+	{api.NotRecording, kindNotRecording, "not recorded: see `faircam camera list --failing`"},
+	{api.UnknownState, kindUnknown, "beyond this gateway's reach, and may not be recorded: see `faircam camera list --failing`, or another gateway"},
+}
 
 type siteCamera struct{ site, id string }
 
 // unrecordedTracker turns successive coverages into health events, one for the changes of each site.
 type unrecordedTracker struct {
 	firstSeen map[siteCamera]time.Time
-	announced map[siteCamera]bool
+	announced map[siteCamera]string // the kind of the camera's group
 }
 
 // AnnounceUnrecorded calls onHealth when cameras have not been recorded for longer than a failover takes, and when that
 // ends, until ctx ends. While isCutOff, the silence of all capture nodes says nothing about the cameras. A gateway that
-// reaches some cannot tell a partition from the failure of the other machines, so it announces the outage.
+// reaches some cannot tell a partition from the failure of the other machines, so it announces their cameras as unknown.
 func (c *Cameras) AnnounceUnrecorded(ctx context.Context, isCutOff func() bool, onHealth func(api.Health)) {
 	announceUnrecorded(ctx, c.findUnrecorded, func() bool { return isCutOff() && !c.reachesCaptureNode(ctx) }, onHealth)
 }
 
-// findUnrecorded returns a coverage that has only a group for each camera that is not recorded. Every gateway calls it all
-// the time, so it does not read the cameras' statuses.
+// findUnrecorded returns a coverage that has only a group for each camera that is not known to be recorded.
 func (c *Cameras) findUnrecorded() (coverage api.Coverage) {
-	all := c.List()
-	admitted := make([]*cluster.Camera, 0, len(all))
-	for index := range all {
-		if all[index].RemovedAt == 0 {
-			admitted = append(admitted, &all[index])
+	for _, camera := range c.summarizeCameras() {
+		group := api.CoverageGroup{Site: camera.Spec.Site, Kind: api.NotRecording}
+		if camera.Status.State == cluster.CameraUnknown {
+			group.Kind = api.UnknownState
 		}
-	}
-	for _, camera := range c.collectStatuses(context.Background(), admitted, reportKey{onlyRecording: true}) {
 		if camera.Status.State != cluster.CameraRecording {
-			coverage.Groups = append(coverage.Groups, api.CoverageGroup{Site: camera.Spec.Site, Kind: api.NotRecording, Cameras: []string{camera.ID}})
+			group.Cameras = []string{camera.ID}
+			coverage.Groups = append(coverage.Groups, group)
 		}
 	}
 	coverage.Time = c.clock.Now().Std()
@@ -56,7 +61,7 @@ func (c *Cameras) findUnrecorded() (coverage api.Coverage) {
 func (c *Cameras) reachesCaptureNode(ctx context.Context) bool {
 	var fetches []*reportFetch
 	for _, node := range c.control.ListNodes(cluster.RoleCapture) {
-		fetches = append(fetches, c.reports.startFetch(reportKey{node: node.Name, onlyRecording: true}))
+		fetches = append(fetches, c.reports.startFetch(reportKey{node: node.Name, isSummary: true}, c.getSummaryAge()))
 	}
 	return slices.ContainsFunc(fetches, func(fetch *reportFetch) bool { return fetch.waitForReport(ctx) != nil })
 }
@@ -78,16 +83,13 @@ func announceUnrecorded(ctx context.Context, getCoverage func() api.Coverage, is
 
 func (t *unrecordedTracker) update(coverage api.Coverage) []api.Health {
 	previous := *t
-	t.firstSeen, t.announced = map[siteCamera]time.Time{}, map[siteCamera]bool{}
+	t.firstSeen, t.announced = map[siteCamera]time.Time{}, map[siteCamera]string{}
 	for _, group := range coverage.Groups {
-		if group.Kind != api.NotRecording {
-			continue
-		}
 		for _, id := range group.Cameras {
 			camera := siteCamera{group.Site, id}
 			t.firstSeen[camera] = cmp.Or(previous.firstSeen[camera], coverage.Time)
-			if previous.announced[camera] || coverage.Time.Sub(t.firstSeen[camera]) >= maxFailoverDuration {
-				t.announced[camera] = true
+			if previous.announced[camera] != "" || coverage.Time.Sub(t.firstSeen[camera]) >= maxFailoverDuration {
+				t.announced[camera] = group.Kind
 			}
 		}
 	}
@@ -95,17 +97,40 @@ func (t *unrecordedTracker) update(coverage api.Coverage) []api.Health {
 		describeDifference(t.announced, previous.announced, api.Health{Time: coverage.Time})...)
 }
 
-// describeDifference returns a copy of template for each site that has cameras which are not in excluded.
-func describeDifference(cameras, excluded map[siteCamera]bool, template api.Health) (changes []api.Health) {
-	idsBySite := map[string][]string{}
-	for camera := range cameras {
-		if !excluded[camera] {
-			idsBySite[camera.site] = append(idsBySite[camera.site], camera.id)
+// describeDifference returns a copy of template for each problem and site with cameras that lack that problem in excluded.
+func describeDifference(groupKinds, excluded map[siteCamera]string, template api.Health) (changes []api.Health) {
+	for _, problem := range cameraProblems {
+		idsBySite := map[string][]string{}
+		for camera, groupKind := range groupKinds {
+			if groupKind == problem.groupKind && excluded[camera] != groupKind {
+				idsBySite[camera.site] = append(idsBySite[camera.site], camera.id)
+			}
+		}
+		for _, site := range slices.Sorted(maps.Keys(idsBySite)) {
+			template.Kind, template.Site, template.Cameras = problem.kind, site, idsBySite[site]
+			changes = append(changes, describeGroup(template, problem.condition))
 		}
 	}
-	for _, site := range slices.Sorted(maps.Keys(idsBySite)) {
-		template.Kind, template.Site, template.Cameras = kindNotRecording, site, idsBySite[site]
-		changes = append(changes, describeGroup(template, "not recorded: see `faircam camera list --failing`"))
-	}
 	return changes
+}
+
+// AddCoverage sets the status's camera counts, and adds a problem for the cameras that have not been recorded for
+// longer than a failover takes, and one for those whose state is unknown.
+func AddCoverage(status *api.Status, coverage api.Coverage) {
+	status.Cameras = coverage.Cameras
+	for _, described := range cameraProblems {
+		problem, count := api.Health{Time: status.Time, Kind: described.kind}, 0
+		for _, group := range coverage.Groups {
+			if group.Kind == described.groupKind && (group.Since == nil || status.Time.Sub(*group.Since) > maxFailoverDuration) {
+				count += len(group.Cameras)
+				if group.Since != nil && group.Since.Before(problem.Time) {
+					problem.Time = *group.Since
+				}
+			}
+		}
+		if count > 0 {
+			problem.Message = fmt.Sprintf("%d of %d cameras are %s", count, coverage.Cameras.Total, described.condition)
+			status.Problems, status.Healthy = append(slices.Clone(status.Problems), problem), false
+		}
+	}
 }
