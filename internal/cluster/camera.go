@@ -64,20 +64,20 @@ type DetectionOptions struct {
 
 // CameraSpec is what an operator declares about a camera.
 type CameraSpec struct {
-	MainURL  string `cbor:"MainURL"` // without credentials
-	SubURL   string `cbor:"SubURL"`  // without credentials; empty disables analysis
-	Username string `cbor:"Username"`
-	Password string `cbor:"Password"`
+	MainURL  string `cbor:"MainURL,omitzero"` // without credentials
+	SubURL   string `cbor:"SubURL,omitzero"`  // without credentials; empty disables analysis
+	Username string `cbor:"Username,omitzero"`
+	Password string `cbor:"Password,omitzero"`
 	// TLSFingerprint is the hex SHA-256 of an rtsps camera's certificate. Empty verifies the
 	// certificate against the system roots.
-	TLSFingerprint string           `cbor:"TLSFingerprint"`
-	Name           string           `cbor:"Name"`
+	TLSFingerprint string           `cbor:"TLSFingerprint,omitzero"`
+	Name           string           `cbor:"Name,omitzero"`
 	Site           string           `cbor:"Site"`
 	BitrateMbps    float64          `cbor:"BitrateMbps"`
-	Priority       Priority         `cbor:"Priority"`
-	Detector       Detector         `cbor:"Detector"`
-	Zones          []Zone           `cbor:"Zones"` // empty means one zone, index 0, that covers the frame
-	Detection      DetectionOptions `cbor:"Detection"`
+	Priority       Priority         `cbor:"Priority,omitzero"`
+	Detector       Detector         `cbor:"Detector,omitzero"`
+	Zones          []Zone           `cbor:"Zones,omitzero"` // empty means one zone, index 0, that covers the frame
+	Detection      DetectionOptions `cbor:"Detection,omitzero"`
 	// IntraRefresh declares whether the streams use intra refresh without recovery points. See GetRefreshMode for nil.
 	IntraRefresh *bool          `cbor:"IntraRefresh,omitempty" since:"3" api:"intra_refresh"`
 	ZoneSettings []ZoneSettings `cbor:"ZoneSettings,omitempty"` // by zone index; may be shorter than Zones
@@ -102,8 +102,8 @@ type Camera struct {
 	// AdmittedAt is the first admission. RemovedAt is non-zero while the camera is removed, and
 	// Removals lists the earlier intervals in which it was.
 	AdmittedAt clock.Time       `cbor:"AdmittedAt"`
-	RemovedAt  clock.Time       `cbor:"RemovedAt"`
-	Removals   []clock.Interval `cbor:"Removals"`
+	RemovedAt  clock.Time       `cbor:"RemovedAt,omitzero"`
+	Removals   []clock.Interval `cbor:"Removals,omitzero"`
 	// AdmissionVersion is the cluster version at AdmittedAt, or zero before FormatVersion3.
 	AdmissionVersion int `cbor:"AdmissionVersion,omitempty"`
 	// MainURLChanges has the times of the latest changes of Spec.MainURL, oldest first.
@@ -112,8 +112,8 @@ type Camera struct {
 	SiteHistory []FormerSite `cbor:"SiteHistory,omitempty"`
 	// Owner is the capture node that should record the camera. It becomes the writer by opening an
 	// epoch and fencing the earlier ones; the previous writer continues until then.
-	Owner   string `cbor:"Owner"`
-	Standby string `cbor:"Standby"`
+	Owner   string `cbor:"Owner,omitzero"`
+	Standby string `cbor:"Standby,omitzero"`
 	// Candidate is the capture node on trial. It opens a session and buffers, and neither opens an epoch nor
 	// fences. A won trial makes it the Standby of a camera that has one, and otherwise the Owner. The CBOR key is stored.
 	Candidate string `cbor:"NextStandby,omitempty"`
@@ -123,14 +123,14 @@ type Camera struct {
 	// need not be consecutive.
 	Epochs []Epoch `cbor:"Epochs"`
 	// LastEpoch is the highest epoch number ever allocated.
-	LastEpoch uint32 `cbor:"LastEpoch"`
+	LastEpoch uint32 `cbor:"LastEpoch,omitzero"`
 	// PagedBefore is the epoch number below which control stores Epochs apart from the camera. No other role uses it.
 	PagedBefore uint32 `cbor:"PagedBefore,omitempty"`
 	// ExpiredBefore is the end of the newest epoch that was pruned from Epochs. Held epochs remain before it, between
 	// PrunedIntervals. Use ListPrunedIntervals and RecordPruning.
-	ExpiredBefore   clock.Time       `cbor:"ExpiredBefore"`
+	ExpiredBefore   clock.Time       `cbor:"ExpiredBefore,omitzero"`
 	PrunedIntervals []clock.Interval `cbor:"PrunedIntervals,omitempty"`
-	Holds           []Hold           `cbor:"Holds"`
+	Holds           []Hold           `cbor:"Holds,omitzero"`
 	// ReleasedHolds has the IDs of the latest released holds, so that no older copy of the state revives them.
 	ReleasedHolds []string `cbor:"ReleasedHolds,omitempty"`
 	// Losses is ordered and disjoint, and outlives the epochs of the lost video.
@@ -138,7 +138,7 @@ type Camera struct {
 	// Revived is used only by control, which notes it again if it is dropped.
 	Revived RevivedVideo `cbor:"Revived,omitzero"`
 	// DisarmedUntil maps a zone index to the time until which it raises no alerts.
-	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil"`
+	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil,omitzero"`
 	// Disarms adds the start of each disarm. An entry is valid only if its end is the zone's DisarmedUntil.
 	Disarms map[int]clock.Interval `cbor:"Disarms,omitempty"`
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"iter"
+	"slices"
 	"unique"
 )
 
@@ -34,13 +35,26 @@ func (c *Camera) ListCaptureNodes() []string {
 	return names
 }
 
-// InternNodeNames makes epochs, which have just been decoded, share their strings. Millions name a few thousand nodes.
-func InternNodeNames(epochs []Epoch) {
+// CompactEpochs makes epochs, which have just been decoded, share their strings, since millions name a few thousand nodes.
+// It moves their nodesets and seals into one array each, which a scan reads in order.
+func CompactEpochs(epochs []Epoch) {
+	memberCount := 0
 	for index := range epochs {
-		epoch := &epochs[index]
+		memberCount += len(epochs[index].Nodeset)
+	}
+	members, seals := make([]string, 0, memberCount), make([]Seal, 0, len(epochs))
+	for index := range epochs {
+		epoch, start := &epochs[index], len(members)
 		epoch.Owner = unique.Make(epoch.Owner).Value()
-		for memberIndex, member := range epoch.Nodeset {
-			epoch.Nodeset[memberIndex] = unique.Make(member).Value()
+		for _, member := range epoch.Nodeset {
+			members = append(members, unique.Make(member).Value())
+		}
+		if len(epoch.Nodeset) > 0 {
+			epoch.Nodeset = slices.Clip(members[start:])
+		}
+		if epoch.Seal != nil {
+			seals = append(seals, *epoch.Seal)
+			epoch.Seal = &seals[len(seals)-1]
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 
 func internNames(decoded []*cluster.Camera) {
 	for _, camera := range decoded {
-		cluster.InternNodeNames(camera.Epochs)
+		cluster.CompactEpochs(camera.Epochs)
 	}
 }
 

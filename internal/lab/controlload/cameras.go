@@ -71,12 +71,12 @@ func (r *rig) mergeCameras(ctx context.Context, puts []controlclient.CameraPut) 
 
 // buildHistory spreads the epochs over 14 days, and over random machines.
 func (r *rig) buildHistory() (epochs []cluster.Epoch) {
-	now, length := r.gatewayEnv.Clock.Now(), 14*24*time.Hour/time.Duration(r.OldEpochs+1)
+	now, length := r.gatewayEnv.Clock.Now(), retention/time.Duration(r.OldEpochs+1)
 	for index := range r.OldEpochs {
 		start, machine := now.Add(time.Duration(index-r.OldEpochs)*length), rand.IntN(r.Machines)
 		epoch := cluster.Epoch{
 			Number: uint32(index + 1), Owner: getNodeName(cluster.RoleCapture, machine), OpenedAt: start,
-			Seal: &cluster.Seal{LastSequence: 1, Start: start, End: start.Add(length), SealedAt: start.Add(length)},
+			Seal: &cluster.Seal{LastSequence: segmentsPerEpoch, Start: start, End: start.Add(length), SealedAt: start.Add(length)},
 		}
 		for _, offset := range rand.Perm(24)[:4] {
 			epoch.Nodeset = append(epoch.Nodeset, getNodeName(cluster.RoleRecord, (machine+offset)%r.Machines))

@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -28,6 +28,11 @@ import (
 const (
 	machinesPerRack = 20
 	connectedLine   = "connected"
+
+	retention        = 14 * 24 * time.Hour
+	segmentsPerEpoch = 24_000
+	runsPerEpoch     = 4
+	usageBucketCount = 32
 )
 
 var machineRoles = []cluster.Role{cluster.RoleCapture, cluster.RoleRecord, cluster.RoleDetect}
@@ -75,7 +80,8 @@ func (a *clusterAccess) newEnvironment(role cluster.Role, machine int, server *r
 }
 
 // runEmulator reads a shard, prints a line once it has the certificates, and connects at the next input. From then on it
-// prints the lateness of its timers, in nanoseconds, and connectedLine for each node that has its view. It ends with its input.
+// prints the lateness of its timers, in nanoseconds, and connectedLine for each node that has its view. At each further
+// input its first record node loses copies. It ends with its input.
 func runEmulator(ctx context.Context) error {
 	var machines shard
 	decoder := json.NewDecoder(os.Stdin)
@@ -107,15 +113,25 @@ func runEmulator(ctx context.Context) error {
 			fmt.Println(int64(time.Since(start) - interval))
 		}
 	}()
-	_, err := io.Copy(io.Discard, os.Stdin)
-	return err
+	for decoder.Decode(new(bool)) == nil {
+		nodes[slices.Index(machineRoles, cluster.RoleRecord)].removalCount.Add(1)
+	}
+	return nil
 }
 
-// listInventories answers that each epoch has its one segment.
+// listInventories answers that each member has all segments of the epoch in runsPerEpoch runs, and has expired earlier video.
 func listInventories(_ context.Context, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
-	answers := make([]controlclient.EpochInventory, len(queries))
+	answers, now := make([]controlclient.EpochInventory, len(queries)), clock.FromStd(time.Now())
 	for index, query := range queries {
-		answers[index] = controlclient.EpochInventory{HasSegments: true, Runs: []segment.Run{{Epoch: query.Epoch, First: 1, Last: 1}}}
+		answer := &answers[index]
+		answer.HasSegments, answer.Watermark, answer.DeletedCause = true, segmentsPerEpoch, cluster.CauseExpired
+		answer.Deleted = segment.Run{First: 1, Last: segmentsPerEpoch, Start: now.Add(-2 * retention), End: now.Add(-retention)}
+		for first := uint64(1); first < segmentsPerEpoch; first += segmentsPerEpoch / runsPerEpoch {
+			start := now.Add(time.Duration(first) * time.Second)
+			answer.Runs = append(answer.Runs, segment.Run{
+				Epoch: query.Epoch, First: first, Last: first + segmentsPerEpoch/runsPerEpoch - 1, Start: start, End: start.Add(time.Minute),
+			})
+		}
 	}
 	return answers, nil
 }
@@ -124,6 +140,8 @@ type emulatedNode struct {
 	env       controlenv.Environment
 	client    *controlclient.Client
 	startedAt clock.Time
+	// removalCount rises when a record node loses a disk.
+	removalCount atomic.Int64
 
 	mutex   sync.Mutex
 	cameras map[string]*emulatedCamera // with a session
@@ -198,7 +216,7 @@ func (n *emulatedNode) takeOver(ctx context.Context, id string) (uint32, error) 
 	camera, opened, err := n.client.OpenEpoch(ctx, id)
 	for _, epoch := range camera.Epochs {
 		if err == nil && epoch.Seal == nil && epoch.Number < opened.Number {
-			_, err = n.client.CommitSeal(ctx, id, epoch.Number, cluster.Seal{LastSequence: 1, End: n.env.Clock.Now()})
+			_, err = n.client.CommitSeal(ctx, id, epoch.Number, cluster.Seal{LastSequence: segmentsPerEpoch, End: n.env.Clock.Now()})
 		}
 	}
 	return opened.Number, err
@@ -213,7 +231,12 @@ func hasSoleWriter(camera *cluster.Camera) bool {
 func (n *emulatedNode) buildReport() cluster.NodeReport {
 	switch n.env.Role {
 	case cluster.RoleRecord:
-		return cluster.NodeReport{Record: &cluster.RecordReport{CapacityBytes: 1e14, AvailableBytes: 1e14}}
+		report := &cluster.RecordReport{CapacityBytes: 1e14, AvailableBytes: 9e13, RemovalCount: n.removalCount.Load()}
+		for bucket := range time.Duration(usageBucketCount) {
+			end := n.startedAt.Add((bucket + 1 - usageBucketCount) * (retention / usageBucketCount))
+			report.Usage = append(report.Usage, cluster.UsageBucket{End: end, Bytes: 1e13 / usageBucketCount})
+		}
+		return cluster.NodeReport{Record: report}
 	case cluster.RoleDetect:
 		return cluster.NodeReport{Detect: &cluster.DetectReport{WorkerCount: 1, CapacityFramesPerSecond: 300}}
 	}

@@ -65,6 +65,7 @@ func runPhases(ctx context.Context, parsed options) error {
 	}{
 		{"register", r.registerMachines}, {"admit", r.admitCameras},
 		{"idle", func(context.Context) error { return nil }},
+		{"disk fails", func(context.Context) error { return r.emulators[3].advance() }},
 		{"machine fails", func(ctx context.Context) error { return r.failMachines(ctx, r.emulators[0]) }},
 		{"rack fails", func(ctx context.Context) error { return r.failMachines(ctx, r.emulators[2]) }},
 		{"leader fails", r.failLeader}, {"control returns", r.startControlNodes},
@@ -203,7 +204,7 @@ func (r *rig) startControlNodes(ctx context.Context) error {
 // registerMachines returns once every node is up and has its view.
 func (r *rig) registerMachines(ctx context.Context) error {
 	for _, started := range r.emulators {
-		if err := started.connect(); err != nil {
+		if err := started.advance(); err != nil {
 			return err
 		}
 	}

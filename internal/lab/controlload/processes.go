@@ -167,4 +167,5 @@ func startEmulator(cpuList string, machines shard, progress *emulatorProgress) (
 	return e, nil
 }
 
-func (e *emulator) connect() error { return json.NewEncoder(e.input).Encode(true) }
+// advance makes the emulator connect, or lose copies once it has.
+func (e *emulator) advance() error { return json.NewEncoder(e.input).Encode(true) }

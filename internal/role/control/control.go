@@ -62,9 +62,11 @@ type server struct {
 	replica    atomic.Pointer[replica] // nil while etcd is not running
 	leader     atomic.Pointer[leader]  // nil on a follower
 	relaySlots *semaphore.Weighted
+	attempts   heartbeatAttempts
 }
 
-// Run runs a control node until ctx ends. The node is ready once it votes in a cluster with a leader.
+// Run runs a control node until ctx ends. The node is ready once it votes in a cluster with a leader, and has
+// loaded the state.
 func Run(ctx context.Context, env *node.Env, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
@@ -106,7 +108,6 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 	replica.minCredentialVersion.Store(int64(s.config.restoreCredentialVersion))
 	s.replica.Store(replica)
 	defer s.replica.Store(nil)
-	s.env.SetReady(true)
 	defer s.env.SetReady(false)
 
 	group.Go(func() error { return member.Watch(ctx, replica.applyChanges) })
@@ -120,6 +121,13 @@ func (s *server) serveMember(ctx context.Context, member *consensus.Member) erro
 		return nil
 	})
 	group.Go(func() error {
+		// Its heartbeats make the leader send watches here.
+		select {
+		case <-replica.loaded:
+			s.env.SetReady(true)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		client, err := controlclient.Connect(ctx, s.env.GetControlEnvironment(), controlclient.Options{
 			Capacity: s.env.GetBaseCapacity(), Settings: cluster.Settings{Retention: time.Duration(s.config.Retention)},
 		})

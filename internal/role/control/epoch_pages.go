@@ -107,7 +107,7 @@ func (s *state) applyPageEntry(id string, value []byte) (err error) {
 			return err
 		}
 	}
-	cluster.InternNodeNames(page)
+	cluster.CompactEpochs(page)
 	camera.Epochs = slices.Concat(camera.Epochs[:countEpochsBefore(camera.Epochs, firstNumber)], page,
 		camera.Epochs[countEpochsBefore(camera.Epochs, firstNumber+epochsPerPage):])
 	s.cameras[cameraID] = &camera

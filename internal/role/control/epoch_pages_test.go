@@ -96,7 +96,7 @@ func TestChangeOfOwnerCostsTheSameWithALongHistory(t *testing.T) {
 			camera = *h.store.storeCamera(appendEpoch(camera))
 			maxByteCounts[index/epochsPerPage] = max(maxByteCounts[index/epochsPerPage], store.commit(t, h))
 			gateway.changedKeys[cameraPrefix+"a"] = struct{}{}
-			update := gateway.buildUpdate(&store.follower, h.store.getLayout().Topology, nil)
+			update := gateway.buildUpdate(&store.follower, h.store.getLayout().Topology, cameraIndex{})
 			require.Equal(t, camera.Epochs[index:], update.Cameras[0].Epochs, fmt.Sprint("epoch ", index))
 			require.Equal(t, index, update.RetainedEpochCounts["a"])
 		}

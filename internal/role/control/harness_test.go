@@ -26,6 +26,8 @@ type harness struct {
 	running     map[string]*controlclient.Heartbeat
 	commitCount int
 	tickCount   int
+	// earlySilences is that of the next leader's monitor.
+	earlySilences map[string]time.Time
 }
 
 func runHarness(t *testing.T, captureCount, recordCount, cameraCount int, test func(*testing.T, *harness)) {
@@ -51,7 +53,7 @@ func (h *harness) electLeader(loaded state) {
 	clusterClock.Adjust(0, 0)
 	monitor := newMonitor("control-0", "control-0", clusterClock, slog.New(slog.DiscardHandler))
 	metrics := newMetrics(&server{env: &node.Env{Metrics: prometheus.NewRegistry()}})
-	h.monitor, h.clock = monitor, clusterClock
+	h.monitor, h.clock, monitor.earlySilences = monitor, clusterClock, h.earlySilences
 	h.controller = newController(loaded, Config{NodesetSize: 4}, monitor, metrics, func() map[string]bool { return nil })
 }
 

@@ -37,6 +37,7 @@ func (s *server) handleHeartbeat(ctx context.Context, peer rpc.Peer, heartbeat *
 	}
 	leader := s.leader.Load()
 	if leader == nil {
+		s.attempts.recordAttempt(heartbeat)
 		return s.relayHeartbeat(ctx, heartbeat)
 	}
 	if heartbeat.CallerRole != cluster.RoleRecord && s.isSuspended(heartbeat.CallerRole, heartbeat.CallerCredentialVersion) {

@@ -55,6 +55,7 @@ func (s *state) applyCameraEntry(id string, value []byte) error {
 		return err
 	}
 	if camera := s.cameras[id]; camera != nil {
+		cluster.CompactEpochs(camera.Epochs)
 		s.restoreAddedFields(camera)
 		camera.Holds = deleteHold(camera.Holds, summaryHoldID)
 		if len(camera.Holds) == 0 && !slices.ContainsFunc(previous.Holds, isInCameraEntry) {

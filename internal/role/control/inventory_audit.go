@@ -49,8 +49,15 @@ type auditSchedule struct {
 	lastStart        time.Time
 	nextFullAudit    time.Time
 	auditedVersions  map[string]storageVersion // by node
-	repeatTimes      map[string]time.Time      // by node
+	repeats          map[string]auditRepeat    // by node
 	requestedCameras map[string]bool
+}
+
+// auditRepeat is a node's next audit.
+type auditRepeat struct {
+	time time.Time
+	// sealedSince omits the epochs that had their final seal before it.
+	sealedSince clock.Time
 }
 
 // lossAuditor runs the inventory audits, and stores the losses and prunings that they find.
@@ -72,7 +79,7 @@ type lossAuditor struct {
 func newAuditSchedule() *auditSchedule {
 	return &auditSchedule{
 		lastStart: time.Now(), nextFullAudit: time.Now().Add(scanInterval), auditedVersions: map[string]storageVersion{},
-		repeatTimes: map[string]time.Time{}, requestedCameras: map[string]bool{},
+		repeats: map[string]auditRepeat{}, requestedCameras: map[string]bool{},
 	}
 }
 
@@ -93,6 +100,11 @@ type inventoryAudit struct {
 	startTime clock.Time
 	// getExpiry returns the expiry that applies to a camera.
 	getExpiry func(*cluster.Camera) auditedExpiry
+
+	// dueNodes has the auditRepeat.sealedSince of each node whose epochs the audit covers, and requestedCameras the cameras
+	// that it covers whole. dueNodes is nil in a full audit.
+	dueNodes         map[string]clock.Time
+	requestedCameras map[string]bool
 
 	silentNodes map[string]bool
 	// revised has the changed copies of cameras, each with the Revision that it was made from.
@@ -118,6 +130,8 @@ type auditedExpiry struct {
 
 // epochInventory unites the answers of an epoch's members.
 type epochInventory struct {
+	// isUnchanged means that no member was asked, because none has lost copies since the epoch's last audit.
+	isUnchanged bool
 	// isComplete means that every member has answered or is declared dead.
 	isComplete, hasSegments bool
 	// overdueMembers have been down for memberDownTimeout. isAnswerExpected means that another member has not answered.
@@ -156,7 +170,8 @@ func (l *lossAuditor) runAudits() (auditedUntil clock.Time, isAudited bool) {
 	if time.Since(schedule.lastStart) < minAuditInterval {
 		return l.clock.Now(), len(changedVersions) == 0
 	}
-	isFull := time.Now().After(schedule.nextFullAudit)
+	// A leader's first audit covers every epoch anyway.
+	isFull := time.Now().After(schedule.nextFullAudit) || len(schedule.auditedVersions) == 0 && l.hasAllRecordReports()
 	if isFull {
 		schedule.nextFullAudit = time.Now().Add(fullAuditInterval)
 		l.deleteRemovedCameras()
@@ -170,11 +185,19 @@ func (l *lossAuditor) runAudits() (auditedUntil clock.Time, isAudited bool) {
 	schedule.running, schedule.lastStart, schedule.requestedCameras = audit, time.Now(), map[string]bool{}
 	go func() {
 		if !isFull {
-			audit.selectCameras(dueNodes, requestedCameras)
+			audit.dueNodes, audit.requestedCameras = dueNodes, requestedCameras
+			audit.selectCameras()
 		}
 		audit.run()
 	}()
 	return 0, false
+}
+
+func (l *lossAuditor) hasAllRecordReports() bool {
+	members := l.store.getLayout().ListNodes(cluster.RoleRecord)
+	return len(members) > 0 && !slices.ContainsFunc(members, func(member cluster.Node) bool {
+		return member.DownSince == 0 && l.monitor.getHealth(member.Name).report.Record == nil
+	})
 }
 
 // listChangedStorage returns the versions of the record nodes that may have lost copies since their last audit.
@@ -199,34 +222,46 @@ func (l *lossAuditor) listChangedStorage() map[string]storageVersion {
 	return changed
 }
 
-// takeDueNodes returns the record nodes with epochs whose cameras the next audit covers.
-func (l *lossAuditor) takeDueNodes(changedVersions map[string]storageVersion) map[string]bool {
-	schedule, dueNodes := l.auditSchedule, map[string]bool{}
-	for name, repeatTime := range schedule.repeatTimes {
-		if time.Now().After(repeatTime) {
-			dueNodes[name] = true
-			delete(schedule.repeatTimes, name)
+// takeDueNodes returns inventoryAudit.dueNodes of the next audit.
+func (l *lossAuditor) takeDueNodes(changedVersions map[string]storageVersion) map[string]clock.Time {
+	schedule, dueNodes := l.auditSchedule, map[string]clock.Time{}
+	for name, repeat := range schedule.repeats {
+		if time.Now().After(repeat.time) {
+			dueNodes[name] = repeat.sealedSince
+			delete(schedule.repeats, name)
 		}
 	}
 	for name, version := range changedVersions {
 		_, wasAudited := schedule.auditedVersions[name]
 		schedule.auditedVersions[name] = version
+		repeat := auditRepeat{time: time.Now().Add(auditRepeatDelay)}
+		if !wasAudited { // An election changes no storage, so one audit of the old epochs suffices.
+			repeat.sealedSince = l.clock.Now().Add(-auditRepeatDelay)
+		}
 		if version != (storageVersion{}) || !wasAudited {
-			dueNodes[name], schedule.repeatTimes[name] = true, time.Now().Add(auditRepeatDelay)
+			dueNodes[name], schedule.repeats[name] = 0, repeat
 		}
 	}
-	maps.DeleteFunc(dueNodes, func(name string, _ bool) bool { return l.store.load.GetEpochCount(name) == 0 })
+	maps.DeleteFunc(dueNodes, func(name string, _ clock.Time) bool { return l.store.load.GetEpochCount(name) == 0 })
 	return dueNodes
 }
 
-// selectCameras keeps those that are requested or have an epoch on one of dueNodes. It can visit every epoch, so it runs on
-// the audit's goroutine.
-func (a *inventoryAudit) selectCameras(dueNodes, requestedCameras map[string]bool) {
-	hasDueMember := func(epoch cluster.Epoch) bool {
-		return slices.ContainsFunc(epoch.Nodeset, func(member string) bool { return dueNodes[member] })
-	}
+func (a *inventoryAudit) hasDueMember(epoch *cluster.Epoch) bool {
+	return slices.ContainsFunc(epoch.Nodeset, func(member string) bool {
+		sealedSince, isDue := a.dueNodes[member]
+		return isDue && (!epoch.IsFinal() || epoch.Seal.SealedAt >= sealedSince)
+	})
+}
+
+// selectCameras keeps those that are requested or have a due epoch. It can visit every epoch, so it runs on the audit's goroutine.
+func (a *inventoryAudit) selectCameras() {
 	a.cameras = slices.DeleteFunc(a.cameras, func(camera *cluster.Camera) bool {
-		return !requestedCameras[camera.ID] && (len(dueNodes) == 0 || !slices.ContainsFunc(camera.Epochs, hasDueMember))
+		for index := 0; index < len(camera.Epochs) && len(a.dueNodes) > 0; index++ {
+			if a.hasDueMember(&camera.Epochs[index]) {
+				return false
+			}
+		}
+		return !a.requestedCameras[camera.ID]
 	})
 }
 
@@ -284,7 +319,7 @@ func (l *lossAuditor) applyAudit(audit *inventoryAudit) (isComplete bool) {
 		}
 	}
 	for name := range audit.silentNodes {
-		schedule.repeatTimes[name] = time.Now().Add(auditRepeatDelay)
+		schedule.repeats[name] = auditRepeat{time: time.Now().Add(auditRepeatDelay)}
 	}
 	schedule.running = nil
 	return true
@@ -293,7 +328,7 @@ func (l *lossAuditor) applyAudit(audit *inventoryAudit) (isComplete bool) {
 func (a *inventoryAudit) run() {
 	defer close(a.done)
 	for cameras := range slices.Chunk(a.cameras, camerasPerQuery) {
-		inventories := a.queryMembers(cameras)
+		inventories := a.queryMembers(cameras, a.dueNodes != nil)
 		// Members answer at different moments, so a segment that is being written or moved can be missed. A new loss
 		// counts only where a second query, after the first has ended, finds it too.
 		suspected := map[string][]cluster.Loss{}
@@ -303,7 +338,7 @@ func (a *inventoryAudit) run() {
 				suspected[camera.ID], suspects = losses, append(suspects, camera)
 			}
 		}
-		maps.Copy(inventories, a.queryMembers(suspects))
+		maps.Copy(inventories, a.queryMembers(suspects, false))
 		for _, camera := range cameras {
 			a.reviseCamera(camera, inventories[camera.ID], suspected[camera.ID])
 		}
@@ -326,14 +361,23 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 }
 
 // queryMembers returns the inventory of each epoch, by camera and epoch number. It makes one call to each member.
-func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera) map[string]map[uint32]*epochInventory {
+func (a *inventoryAudit) queryMembers(cameras []*cluster.Camera, omitsUnchanged bool) map[string]map[uint32]*epochInventory {
 	inventories, questions := map[string]map[uint32]*epochInventory{}, map[string][]controlclient.InventoryQuery{}
+	unchanged := &epochInventory{isUnchanged: true}
 	for _, camera := range cameras {
-		inventories[camera.ID] = map[uint32]*epochInventory{}
+		inventories[camera.ID] = make(map[uint32]*epochInventory, len(camera.Epochs))
+		revivedBounds := a.getExpiry(camera).getRevivedBounds()
+		// Holds, losses and revived video are judged over all epochs of a camera.
+		needsAllEpochs := !omitsUnchanged || a.requestedCameras[camera.ID] || revivedBounds.End != 0 ||
+			len(camera.Holds)+len(camera.Losses)+len(camera.Revived.Intervals) > 0
 		for _, epoch := range camera.Epochs {
+			if !needsAllEpochs && epoch.IsFinal() && !a.hasDueMember(&epoch) {
+				inventories[camera.ID][epoch.Number] = unchanged
+				continue
+			}
 			inventory := &epochInventory{isComplete: true}
 			query := controlclient.InventoryQuery{
-				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch), Revived: a.getExpiry(camera).getRevivedBounds(),
+				Camera: camera.ID, Epoch: epoch.Number, Holds: listGrowingHolds(camera, &epoch), Revived: revivedBounds,
 				LostTail: getLostTailBounds(camera, &epoch),
 			}
 			inventories[camera.ID][epoch.Number] = inventory

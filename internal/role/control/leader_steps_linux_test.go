@@ -60,7 +60,7 @@ func TestLeaderStepsBySize(t *testing.T) {
 				b.runWriterSteps(size.machineCount, size.epochCount)
 				for _, name := range b.names {
 					report := t.Logf
-					if b.durations[name] > maxStepDuration && size.machineCount <= 600 && name != "election" {
+					if b.durations[name] > maxStepDuration && size.machineCount <= 600 {
 						report = t.Errorf
 					}
 					report("%-40s %8.1f ms", name, b.durations[name].Seconds()*1000)
@@ -217,7 +217,11 @@ func (b *stepBenchmark) runWriterSteps(machineCount, epochCount int) {
 		b.changeNodeState(fmt.Sprint(cluster.RoleRecord, "-", machinesPerRack+index), cluster.NodeDecommissioning)
 	}
 	b.runPhase("decommissioned rack", 3*time.Second)
-	b.measureStep("election", func() { b.electLeader(b.store.clone()) })
+	b.measureStep("election", func() {
+		loaded, err := b.replica.cloneState(b.t.Context(), 0)
+		require.NoError(b.t, err)
+		b.electLeader(loaded)
+	})
 }
 
 // measureViews reports the CPU time of all threads, without the encoding of the messages.

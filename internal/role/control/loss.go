@@ -52,7 +52,7 @@ func listMissingRuns(camera *cluster.Camera, inventories map[uint32]*epochInvent
 		if !epoch.Import {
 			previousEnd = max(previousEnd, seal.End)
 		}
-		if epoch.Import && epoch.Seal == nil {
+		if epoch.Import && epoch.Seal == nil || inventory.isUnchanged {
 			continue
 		}
 		lastSequence, runs := inventory.watermark, inventory.runs

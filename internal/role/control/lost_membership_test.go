@@ -88,7 +88,7 @@ func TestGatewayViewShowsTheMergeThatReturnsAnOldImport(t *testing.T) {
 				snapshots := h.buildControlSnapshots()
 				getSettings := func() cluster.Settings {
 					return newWatcher("gateway-0", cluster.RoleGateway, controlclient.WatchRequest{}).
-						buildUpdate(&h.store.state, h.store.getLayout().Topology, nil).Settings
+						buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{}).Settings
 				}
 				loseState(h, image)
 				for name, snapshot := range snapshots {

@@ -98,8 +98,10 @@ type monitor struct {
 	resumedAt time.Time
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.
 	firstHeartbeatDue time.Time
-	timekeeping       timekeeping
-	versionGate       versionGate
+	// earlySilences has the start of the timeout of each capture node that was already silent during the election.
+	earlySilences map[string]time.Time
+	timekeeping   timekeeping
+	versionGate   versionGate
 	// diskMeasurementStart is when the record nodes were last asked to measure their disks.
 	diskMeasurementStart time.Time
 }
@@ -132,7 +134,7 @@ func (m *monitor) expectNodes(nodes map[string]cluster.Node) {
 		if m.nodes[name] == nil {
 			m.nodes[name] = &nodeHealth{
 				role: node.Role, machine: node.Machine, domain: node.Domain, heardAt: m.firstHeartbeatDue,
-				isSuspected: node.DownSince != 0, timeoutStart: m.getGracePeriodEnd(),
+				isSuspected: node.DownSince != 0, timeoutStart: cmp.Or(m.earlySilences[name], m.getGracePeriodEnd()),
 			}
 		}
 	}

@@ -7,32 +7,6 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// cameraIndex maps the name of a capture or record node to the IDs of the cameras in its view.
-type cameraIndex map[string]map[string]struct{}
-
-// replaceCamera accounts for a change from previous to next. Either may be nil.
-func (i cameraIndex) replaceCamera(previous, next *cluster.Camera) {
-	for _, name := range listAffectedNodes(previous, next) {
-		if next == nil || previous != nil && !isInView(next, name) {
-			delete(i[name], cmp.Or(previous, &cluster.Camera{}).ID)
-			continue
-		}
-		if i[name] == nil {
-			i[name] = map[string]struct{}{}
-		}
-		i[name][next.ID] = struct{}{}
-	}
-}
-
-func isInView(camera *cluster.Camera, nodeName string) bool {
-	for name := range camera.ListReferencedNodes() {
-		if name == nodeName {
-			return true
-		}
-	}
-	return false
-}
-
 // projectCamera returns what the view of a node holds of a camera, or nil. A record node gets only its
 // own epochs: over a retention period it is in some nodeset of almost every camera, so whole cameras
 // would make its view as large as a gateway's.

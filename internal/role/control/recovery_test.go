@@ -135,7 +135,7 @@ func TestRevisionsOfASupersededLeaderThatContinuedAreAnotherHistory(t *testing.T
 		for revision, expectedCount := range map[int64]int{sharedRevision: 0, snapshot.Revision: 1} {
 			watcher := newWatcher("gateway", cluster.RoleGateway,
 				controlclient.WatchRequest{Revision: revision, LeaderRevision: snapshot.Settings.LeaderRevision})
-			assert.Len(t, watcher.buildUpdate(&h.store.state, h.store.getLayout().Topology, nil).Cameras, expectedCount)
+			assert.Len(t, watcher.buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{}).Cameras, expectedCount)
 		}
 	})
 }
@@ -235,7 +235,7 @@ func TestRestoreWithASlowClockRequestsTheViews(t *testing.T) {
 		watcher := newWatcher("gateway", cluster.RoleGateway, controlclient.WatchRequest{
 			Revision: snapshot.Revision + time.Minute.Microseconds(), LeaderRevision: snapshot.Settings.LeaderRevision,
 		})
-		require.Equal(t, &controlclient.ViewUpdate{NeedsRecovery: true}, watcher.buildUpdate(&h.store.state, nil, nil))
+		require.Equal(t, &controlclient.ViewUpdate{NeedsRecovery: true}, watcher.buildUpdate(&h.store.state, nil, cameraIndex{}))
 	})
 }
 

@@ -21,11 +21,13 @@ type replica struct {
 	member      *consensus.Member
 	revocations *rpc.Revocations
 	stopped     <-chan struct{}
+	// loaded is closed once the replica has the member's stored state.
+	loaded chan struct{}
 	// minCredentialVersion is header.getMinCredentialVersion. Heartbeats read it, and must not wait for mutex.
 	minCredentialVersion atomic.Int64
-	// recordSnapshotMutex serializes the whole snapshots of record nodes, each of which may read most epochs, so that they
-	// do not delay a capture failover.
-	recordSnapshotMutex sync.Mutex
+	// recordSnapshotSlots keeps half of updateSlots from the whole snapshots of record nodes, each of which may read most
+	// epochs, so that they do not delay a capture failover.
+	recordSnapshotSlots chan struct{}
 	// updateSlots keeps half of the cores for raft and the heartbeats. The change of one node wakes every watcher.
 	updateSlots chan struct{}
 
@@ -37,6 +39,8 @@ type replica struct {
 	etcdRevision int64
 	updated      chan struct{} // closed and replaced by each change
 	cameraIndex  cameraIndex
+	// load follows the cameras, so that an election does not have to sum them all.
+	load *placement.Load
 
 	// watchersMutex is separate, so that a new watch does not wait for the snapshots of the others.
 	watchersMutex sync.Mutex
@@ -54,9 +58,10 @@ type publishedState struct {
 func newReplica(member *consensus.Member, revocations *rpc.Revocations, stopped <-chan struct{}) *replica {
 	r := &replica{
 		member: member, revocations: revocations, stopped: stopped, state: newState(),
-		updated: make(chan struct{}), cameraIndex: cameraIndex{}, watchers: map[string][]*watcher{},
+		updated: make(chan struct{}), loaded: make(chan struct{}), load: placement.NewLoad(), watchers: map[string][]*watcher{},
 		updateSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)),
 	}
+	r.recordSnapshotSlots = make(chan struct{}, cap(r.updateSlots)/2)
 	r.published.Store(&publishedState{topology: placement.NewTopology(nil)})
 	return r
 }
@@ -85,7 +90,9 @@ func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, er
 		r.mutex.RLock()
 		if r.etcdRevision >= etcdRevision {
 			defer r.mutex.RUnlock()
-			return r.state.clone(), nil
+			copied := r.state.clone()
+			copied.summedLoad = r.load.Clone()
+			return copied, nil
 		}
 		updated := r.updated
 		r.mutex.RUnlock()
@@ -122,13 +129,17 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	published := *r.published.Load()
 	var broadcastKeys, accessCopyKeys, siteKeys, changedNodes []string
 	previousCameras := map[string]*cluster.Camera{} // One camera can have many entries.
+	isFirst := !concurrency.IsClosed(r.loaded)
+	var deferredEntries []consensus.Entry
 	for _, entry := range changes.Entries {
 		key := getCameraKeyOfHold(getCameraKeyOfPage(entry.Key))
 		prefix, id := splitKey(key)
 		if _, isListed := previousCameras[id]; prefix == cameraPrefix && !isListed {
 			previousCameras[id] = r.state.cameras[id]
 		}
-		if err := r.state.applyEntry(entry); err != nil {
+		if prefix == cameraPrefix && isFirst {
+			deferredEntries = append(deferredEntries, entry)
+		} else if err := r.state.applyEntry(entry); err != nil {
 			return err
 		}
 		// A control node does not wait for its own view, so it serves no revoked node after a restart.
@@ -146,6 +157,11 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 			changedNodes = append(changedNodes, id)
 		}
 	}
+	if err := r.state.loadCameras(deferredEntries); err != nil {
+		return err
+	} else if isFirst {
+		defer close(r.loaded)
+	}
 	if r.state.header.Revision != 0 {
 		r.minCredentialVersion.Store(int64(r.state.header.getMinCredentialVersion()))
 	}
@@ -160,6 +176,7 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	defer r.watchersMutex.Unlock()
 	for id, previous := range previousCameras {
 		r.cameraIndex.replaceCamera(previous, r.state.cameras[id])
+		r.load.ReplaceCamera(previous, r.state.cameras[id])
 		if len(r.watchers) == 0 {
 			continue
 		}
@@ -231,8 +248,8 @@ func (r *replica) serveWatch(ctx context.Context, w *watcher, send func(controlc
 
 func (r *replica) buildUpdate(ctx context.Context, w *watcher) *controlclient.ViewUpdate {
 	if !w.hasSnapshot && w.role == cluster.RoleRecord && !w.knowsReferencedNodes {
-		r.recordSnapshotMutex.Lock()
-		defer r.recordSnapshotMutex.Unlock()
+		r.recordSnapshotSlots <- struct{}{}
+		defer func() { <-r.recordSnapshotSlots }()
 	}
 	r.updateSlots <- struct{}{}
 	defer func() { <-r.updateSlots }()

@@ -30,7 +30,7 @@ func TestWatchSendsEachHoldOnce(t *testing.T) {
 			require.Nil(t, h.holdLastMinute("0", fmt.Sprint(index), ""))
 			store.commit(t, h)
 			gateway.changedKeys[cameraPrefix+"0"] = struct{}{}
-			update := gateway.buildUpdate(&store.follower, h.store.getLayout().Topology, nil)
+			update := gateway.buildUpdate(&store.follower, h.store.getLayout().Topology, cameraIndex{})
 			require.Equal(t, h.store.cameras["0"].Holds[index:], update.Cameras[0].Holds)
 			require.Equal(t, index, update.RetainedHoldCounts["0"])
 		}

@@ -3,15 +3,19 @@ package control
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/consensus"
+	"github.com/faircam/faircam/internal/role/control/placement"
 )
 
 // An etcd key is a prefix and an object's ID. A value is a format version and the object in CBOR. The header's is the
@@ -84,6 +88,8 @@ type state struct {
 	documents   map[string]controlclient.Document // by getDocumentID
 	receipts    map[string]receipt                // by etcd key
 	addedFields map[string]addedFields            // by camera ID
+	// summedLoad, unless nil, is the load of cameras. newStateStore takes it.
+	summedLoad *placement.Load
 }
 
 func newState() state {
@@ -173,6 +179,33 @@ func (s *state) applyEntry(entry consensus.Entry) (err error) {
 		return fmt.Errorf("%w: key %q: %w", errUnreadableState, entry.Key, err)
 	}
 	return nil
+}
+
+// loadCameras applies, on all cores, the entries of cameras that the state lacks, with their pages and holds.
+func (s *state) loadCameras(entries []consensus.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	parts := make([]state, runtime.GOMAXPROCS(0))
+	var group errgroup.Group
+	for index := range parts {
+		parts[index] = state{cameras: map[string]*cluster.Camera{}, addedFields: s.addedFields}
+		group.Go(func() error {
+			for _, entry := range entries {
+				if key := getCameraKeyOfHold(getCameraKeyOfPage(entry.Key)); int(crc32.ChecksumIEEE([]byte(key)))%len(parts) != index {
+					continue
+				} else if err := parts[index].applyEntry(entry); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	for index := range parts {
+		maps.Copy(s.cameras, parts[index].cameras)
+	}
+	return err
 }
 
 func storeValue[Object any](objects map[string]Object, id string, value []byte) error {

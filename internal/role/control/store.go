@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -41,7 +42,7 @@ type stateStore struct {
 
 func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
 	s := &stateStore{
-		state: loaded, clock: clusterClock, changedKeys: map[string]struct{}{}, load: placement.NewLoad(),
+		state: loaded, clock: clusterClock, changedKeys: map[string]struct{}{}, load: cmp.Or(loaded.summedLoad, placement.NewLoad()),
 		ownerSealedCameras: map[string]struct{}{},
 		holdIndex:          holdIndex{pendingHoldCameras: map[string]bool{}, lossCameras: map[string]bool{}},
 	}
@@ -51,9 +52,14 @@ func newStateStore(loaded state, clusterClock *clock.Clock) *stateStore {
 	for _, document := range s.documents {
 		s.documentBytes += len(document.Value)
 	}
+	s.summedLoad = nil
 	for _, camera := range s.cameras {
-		s.load.ReplaceCamera(nil, camera)
-		s.indexHolds(&cluster.Camera{}, camera)
+		if loaded.summedLoad == nil {
+			s.load.ReplaceCamera(nil, camera)
+		}
+		if len(camera.Holds)+len(camera.Losses) > 0 {
+			s.indexHolds(&cluster.Camera{}, camera)
+		}
 		s.indexEpochs(camera)
 	}
 	return s

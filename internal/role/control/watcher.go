@@ -153,12 +153,7 @@ func (w *watcher) takeAllObjects(changes *viewChanges, current *state, index cam
 		changes.cameras = slices.Collect(maps.Values(current.cameras))
 		return
 	}
-	changes.cameras = make([]*cluster.Camera, 0, len(index[w.name]))
-	for id := range index[w.name] {
-		if camera := current.cameras[id]; camera != nil {
-			changes.cameras = append(changes.cameras, camera)
-		}
-	}
+	changes.cameras = index.listCameras(w.name)
 }
 
 func (w *watcher) takeChangedObjects(changes *viewChanges, current *state) {

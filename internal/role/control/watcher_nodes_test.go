@@ -124,7 +124,9 @@ func TestResumedWatchOfARecordNodeListsTheSameView(t *testing.T) {
 				unchangedIDs = append(unchangedIDs, camera.ID)
 			}
 		}
+		unheld := h.store.cameras["0"]
 		require.Nil(t, h.holdLastMinute("0", "hold", ""))
+		index.replaceCamera(unheld, h.store.cameras["0"])
 		resumed := newWatcher(name, cluster.RoleRecord, request).buildUpdate(&h.store.state, topology, index)
 		require.NotEmpty(t, unchangedIDs)
 		require.ElementsMatch(t, unchangedIDs, resumed.UnchangedCameras)

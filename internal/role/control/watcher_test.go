@@ -24,7 +24,7 @@ func TestCaptureViewReturnsALostDecommission(t *testing.T) {
 			h.advanceTime(time.Minute)
 			require.Equal(t, cluster.NodeRemoved, h.store.nodes["leaving"].State)
 			view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
-				buildUpdate(&h.store.state, h.store.getLayout().Topology, nil)
+				buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{})
 
 			h.electSoleLeader(image, Config{})
 			h.advanceTime(time.Second)
@@ -47,7 +47,7 @@ func TestCaptureViewReturnsTheLostDecommissionOfAnyRole(t *testing.T) {
 					node.State, node.StateRevision = expected, h.store.markChanged(headerKey)
 					h.store.storeNode(node)
 					view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
-						buildUpdate(&h.store.state, h.store.getLayout().Topology, nil)
+						buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{})
 
 					h.electSoleLeader(image, Config{})
 					h.advanceTime(time.Second)
@@ -76,7 +76,7 @@ func TestCaptureViewReturnsTheLostDrainOrUndrainOfAnotherCaptureNode(t *testing.
 				image := h.store.clone()
 				h.changeNodeState("capture-1", states[1])
 				view := newWatcher("capture-0", cluster.RoleCapture, controlclient.WatchRequest{}).
-					buildUpdate(&h.store.state, h.store.getLayout().Topology, nil)
+					buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{})
 
 				h.electSoleLeader(image, Config{})
 				h.advanceTime(time.Second)

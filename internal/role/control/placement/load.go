@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -110,6 +111,15 @@ func NewLoad() *Load {
 	}
 }
 
+// Clone returns an independent copy.
+func (l *Load) Clone() *Load {
+	return &Load{
+		Total: l.Total, owned: maps.Clone(l.owned), ownRetentionCounts: maps.Clone(l.ownRetentionCounts),
+		cameraCounts: maps.Clone(l.cameraCounts), epochCounts: maps.Clone(l.epochCounts), recordBytes: maps.Clone(l.recordBytes),
+		pairBytes: maps.Clone(l.pairBytes), spareBytes: maps.Clone(l.spareBytes), partnerBytes: maps.Clone(l.partnerBytes),
+	}
+}
+
 // ReplaceCamera accounts for a change from previous to next. Either may be nil.
 func (l *Load) ReplaceCamera(previous, next *cluster.Camera) {
 	var keptCount int
@@ -161,7 +171,9 @@ func (l *Load) addCamera(camera *cluster.Camera, keptCount int, sign int64) {
 	}
 	demand := GetDemand(&camera.Spec)
 	l.Total = l.Total.Add(GetTotalDemand(&camera.Spec), sign)
-	l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign)
+	if l.owned[camera.Owner] = l.owned[camera.Owner].Add(demand, sign); l.owned[camera.Owner].CameraCount == 0 {
+		delete(l.owned, camera.Owner)
+	}
 	l.addRecordLoad(camera, sign)
 }
 
