@@ -7,7 +7,7 @@ const (
 	MinContendedWait = 1500 * time.Microsecond
 
 	// These are the times in which the headroom passes its whole range.
-	decreaseDuration          = 750 * time.Millisecond
+	decreaseDuration          = 400 * time.Millisecond
 	increaseDuration          = 2 * time.Second
 	contendedIncreaseDuration = 20 * time.Second
 )

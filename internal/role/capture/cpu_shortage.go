@@ -18,6 +18,9 @@ const (
 	maxBehindWeight = 4
 	// Above severeCPUWait one such camera suffices. The one with the highest bitrate falls behind first.
 	severeCPUWait = 10 * time.Millisecond
+	// No disk or link delays a segment before its encoder slot, so that wait shows a shortage long before the others do.
+	behindEncoderWait      = cluster.MaxTimelyDelay
+	minEncoderBoundCPUWait = severeCPUWait / 2
 	// maxRedundancyShedHeadroom is the headroom up to which replication omits its optional work too.
 	maxRedundancyShedHeadroom = 0.1
 )
@@ -31,8 +34,8 @@ type loadShedder struct {
 
 // recordingProgress is the state of one camera that decides whether less optional work could help it.
 type recordingProgress struct {
-	receiveDelay, storageWait        time.Duration
-	lastArrival, lastAcknowledgement clock.Time
+	receiveDelay, encoderWait, storageWait time.Duration
+	lastArrival, lastAcknowledgement       clock.Time
 }
 
 // isRecordingBehind ignores the cameras that send nothing, and all storage waits while nothing is stored. No CPU
@@ -44,6 +47,9 @@ func isRecordingBehind(cameras []recordingProgress, cpuWait time.Duration, now c
 	}
 	isStoring, behindCount := now.Sub(lastAcknowledgement) < silenceThreshold, 0.0
 	for _, camera := range cameras {
+		if camera.encoderWait > behindEncoderWait && cpuWait > minEncoderBoundCPUWait {
+			return true
+		}
 		isReceiving := now.Sub(camera.lastArrival) < behindReceiveDelay/2
 		if isStoring && camera.storageWait > behindStorageWait {
 			behindCount += min(camera.storageWait.Seconds()/behindStorageWait.Seconds(), maxBehindWeight)
@@ -62,6 +68,7 @@ func (s *supervisor) shedLoad(pipelines []*pipeline, report *cluster.CaptureRepo
 		if p.local.isResponsible() && !s.encoder.isSetupPending(p.id) {
 			cameras = append(cameras, recordingProgress{
 				receiveDelay: p.reception.getReceiveDelay(now), storageWait: p.local.getRecordNodeWait(now),
+				encoderWait: s.encoder.getSegmentWait(p.id),
 				lastArrival: p.reception.getState().lastArrival, lastAcknowledgement: p.local.getState().lastAcknowledgement,
 			})
 		}

@@ -27,6 +27,8 @@ func TestRecordingIsBehindOnlyWhereMoreCPUCouldHelp(t *testing.T) {
 		"one is stuck":                 {late: recordingProgress{storageWait: time.Hour}, lateCount: 1},
 		"one waits":                    {late: waiting, lateCount: 1},
 		"none waits on a starved node": {cpuWait: 2 * severeCPUWait},
+		"one waits for the encoder":    {late: recordingProgress{encoderWait: 300 * time.Millisecond}, lateCount: 1, cpuWait: severeCPUWait, isExpected: true},
+		"a burst fills the encoder":    {late: recordingProgress{encoderWait: time.Second}, lateCount: 13, cpuWait: 2 * time.Millisecond},
 		"storage is unavailable":       {late: waiting, lateCount: cameraCount},
 		"most have vanished":           {late: recordingProgress{lastArrival: now.Add(-time.Second), receiveDelay: time.Second}, lateCount: 35},
 	} {

@@ -172,3 +172,11 @@ func (e *encoder) isSetupPending(camera string) bool {
 	defer e.mutex.Unlock()
 	return e.pendingSetups[camera] != nil
 }
+
+// getSegmentWait returns for how long the camera's oldest queued segment has waited for a slot, or zero.
+func (e *encoder) getSegmentWait(camera string) time.Duration {
+	if stats := e.encodeQueue.Stats(camera); stats.QueuedItems > 0 {
+		return stats.Wait
+	}
+	return 0
+}
