@@ -76,3 +76,21 @@ form, a second recovery of the sealed epoch. Both are fixed.
   A delay that is steady from PLAY on cannot be observed: an earlier session's clock offset would bound it, and a successor has none. Late simulators look the same.
 - **The spool's memory** is still 2.4 kB a segment. Its CPU during an outage is now constant: 2.5 µs for a camera-second after 72 hours, instead of 49 ms. Each acknowledgement of the drain still scans the backlog.
   Constant memory needs pages of descriptions on disk, which every scan of `backlog.segments` must then know, and files of many segments.
+
+## The second run: joins that waited for the dead hall
+
+The next run at full size had its first acknowledgement after 4.7 s at the median, and 73 lags above 5 s. 62 of them had one cause, which my table above had excluded: **silence, after the takeover.**
+Forty were critical cameras of the failed hall, and 22 were cameras of other halls that moved later.
+
+A successor with overlapping video reads the end of the log to prove its join. It found those segments by listing the last 130 s. With a retention of 70 s, part of that had expired, and a capture node
+knows no expiry time. So where two members of the old nodeset were in the dead hall, the listing waited for them, the join gave up after 3 s, and often a second join did the same. The skipped segment
+then needed an import, whose two listings waited 5 s each. My traces had missed it because with two machines in a hall no nodeset has two members there.
+
+| in the capture simulation, 24 seeds | before | after |
+| --- | --- | --- |
+| Worst lag of a critical camera whose owner dies with the hall | 6.7 to 7.6 s | under 3.5 s, and no import |
+| A returned owner's import | 8.1 to 9 s | under 4 s |
+
+- A join lists nothing. The writer knows every seal, so it reads backward by sequence. That also saves the question to the dead owner while the view lacks the seal.
+- Reads ask nodes that are down last, and wait 1.5 s instead of 10 s when only those remain.
+- An import's listing waits 0.5 s for members that contain no write quorum. What they might hold is still reported as unavailable.

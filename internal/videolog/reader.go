@@ -55,6 +55,11 @@ type Reader struct {
 	// GetSettings supplies the expiry time, which only some roles' views have. It is set before the first read.
 	GetSettings func() cluster.Settings
 
+	// listsForImports shortens the wait for members without which every segment has had a copy on one that has answered. A
+	// capture node knows no expiry time, so it would wait for them whenever old video is missing. An import is repeated
+	// if its own interval is unavailable.
+	listsForImports bool
+
 	ctx             context.Context // ends at Close
 	cancel          context.CancelFunc
 	refreshFailedAt atomic.Pointer[time.Time]

@@ -117,8 +117,12 @@ func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol
 	members := protocol.ListMembers(r.control, e.epoch)
 	listing := protocol.NewListing(request, e.epoch, e.bound, len(members))
 	listing.Retention = r.getRetention(request.Camera)
+	var answered []string
 	r.queryNodes(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
 		listing.AddResponse(received.node, received.Response)
+		if answered = append(answered, received.node); r.listsForImports && !e.epoch.HasWriteQuorum(e.epoch.ListOtherMembers(answered)) {
+			return min(listingTimeouts[listing.GetProgress()], usefulAnswerTimeout)
+		}
 		return listingTimeouts[listing.GetProgress()]
 	})
 	return listing

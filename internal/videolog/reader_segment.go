@@ -143,6 +143,9 @@ func (r *Reader) orderSources(info SegmentInfo, e visibleEpoch) []string {
 		if node == previous {
 			score++
 		}
+		if r.isDown(node) {
+			score -= 4
+		}
 		return score
 	}
 	nodes := protocol.ListMembers(r.control, e.epoch)
@@ -150,14 +153,19 @@ func (r *Reader) orderSources(info SegmentInfo, e visibleEpoch) []string {
 	return nodes
 }
 
+func (r *Reader) isDown(name string) bool {
+	node, _ := r.control.GetNode(name)
+	return node.DownSince != 0
+}
+
 // readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
-// lacks the segment or exceeds readHedgeDelay.
+// lacks the segment or exceeds readHedgeDelay. It waits only minRequiredAnswerTimeout for nodes that are down.
 func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cluster.EpochFormat,
 	nodes []string, hedgeBudget *rate.Limiter) (segment.Segment, error) {
 	request := protocol.NewReadRequest(id)
 	answers := make(chan answer, len(nodes))
 	var lastDeletion protocol.LastDeletion
-	failure := ErrDataLost
+	failure, pending := ErrDataLost, slices.Clone(nodes)
 	askedCount, answerCount, silentCount, askedAt := 0, 0, 0, time.Now()
 	defer func() {
 		if answerCount < askedCount {
@@ -176,6 +184,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 		select {
 		case received := <-answers:
 			answerCount++
+			pending = slices.DeleteFunc(pending, func(name string) bool { return name == received.node })
 			err := r.openSegment(&received.Segment, id, format)
 			if err == nil {
 				r.mergeEpochState(epochKey{id.Camera, id.Epoch}, epochState{source: received.node})
@@ -204,6 +213,10 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 		case <-time.After(readHedgeDelay):
 			if answerCount == len(nodes)-1 && r.isDeleted(id, lastDeletion, silentCount+1) {
 				return segment.Segment{}, ErrExpired
+			}
+			if askedCount == len(nodes) && time.Since(askedAt) >= minRequiredAnswerTimeout &&
+				!slices.ContainsFunc(pending, func(name string) bool { return !r.isDown(name) }) {
+				return segment.Segment{}, fmt.Errorf("%w: nodes %v are down", ErrUnavailable, pending)
 			}
 			if askedCount < len(nodes) && (r.isOverdue(nodes[askedCount-1], time.Since(askedAt)) || hedgeBudget.Allow()) {
 				askNextNode()

@@ -70,7 +70,7 @@ func NewSender(env videoenv.Environment, control Control, config SenderConfig) *
 		env: env, control: control, reader: NewReader(env, control), startedAt: time.Now(),
 		logLimit: rate.Sometimes{Interval: 5 * time.Second}, takeoverSeconds: newTakeoverHistogram(env.Metrics),
 	}
-	s.client = s.reader.client
+	s.client, s.reader.listsForImports = s.reader.client, true
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	coreConfig := protocol.SenderConfig{
 		Name: env.Name, Policy: env.Scheduler,

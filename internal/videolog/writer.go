@@ -28,6 +28,7 @@ type TakeoverOptions struct {
 // Writer appends to one camera's log. It is safe for concurrent use.
 type Writer struct {
 	sender *Sender
+	camera string
 	core   *protocol.Writer
 	fenced chan struct{}
 	// changed is closed at the next change of core. It is nil while nobody waits.
@@ -48,7 +49,7 @@ func (s *Sender) TakeOver(ctx context.Context, camera string, options TakeoverOp
 }
 
 func (s *Sender) openWriter(ctx context.Context, camera string, options protocol.WriterOptions) (*Writer, error) {
-	w := &Writer{sender: s, fenced: make(chan struct{})}
+	w := &Writer{sender: s, camera: camera, fenced: make(chan struct{})}
 	signalFenced := sync.OnceFunc(func() { close(w.fenced) })
 	options.OnChange = func() {
 		if err := w.core.Err(); err != nil && !errors.Is(err, ErrClosed) {

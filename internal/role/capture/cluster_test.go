@@ -47,12 +47,14 @@ type testCluster struct {
 	reader          *videolog.Reader
 	latencies       atomic.Pointer[latencies]
 	replicaControls []*testControl
+	stores          []*testStore
 	// segmentEvents has the header of each published segment event, by ID.
 	segmentEvents sync.Map
 
 	mutex     sync.Mutex
 	camera    cluster.Camera
 	nodeset   []string // of new epochs
+	domains   []byte   // of nodeset, or nil
 	gapEvents []cluster.Event
 	maxLag    time.Duration // of any announced segment
 }
@@ -78,8 +80,9 @@ func startTestCluster(t *testing.T, priority cluster.Priority, model cameraModel
 func (c *testCluster) startReplica(name string) {
 	control := &testControl{testCluster: c}
 	c.replicaControls = append(c.replicaControls, control)
-	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(), control,
-		&testStore{cluster: c})
+	store := &testStore{cluster: c}
+	c.stores = append(c.stores, store)
+	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(), control, store)
 	go replica.Run(c.t.Context())
 	<-replica.Ready()
 }
@@ -265,7 +268,7 @@ func (c *testControl) appendEpoch(ctx context.Context, epoch cluster.Epoch) (_ c
 			latest.Owner != "" && !camera.LastMove.Reason.IsPlanned() {
 			epoch.IsPlanned, epoch.MoveReason = false, camera.LastMove.Reason
 		}
-		epoch.Nodeset = c.nodeset
+		epoch.Nodeset, epoch.Domains = c.nodeset, c.domains
 		*camera, epoch = videologtest.AppendEpoch(*camera, epoch)
 		c.logStep("%s opens epoch %d, import %t", c.name, epoch.Number, epoch.Import)
 	})

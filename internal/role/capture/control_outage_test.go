@@ -88,8 +88,6 @@ func TestControlOutageDuringAPlannedMoveDelaysNoFrame(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.NotNil(t, c.getCamera().Epochs[0].Seal)
 		c.requireEveryFrame(c.getFrameIndex() - 50)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		require.Less(t, c.maxLag, 3*time.Second)
+		require.Less(t, c.getMaxLag(), 3*time.Second)
 	})
 }

@@ -30,6 +30,7 @@ type segmentID struct {
 }
 
 type storedSegment struct {
+	clock.Interval
 	checksum uint32
 	frames   []join.Frame
 	next     join.Frame // the keyframe that followed it in its writer's session, or zero
@@ -39,8 +40,8 @@ func newNeighborReader(fetchSegment segmentFetcher, b *backlog) *neighborReader 
 	return &neighborReader{fetchSegment: fetchSegment, backlog: b, cache: map[segmentID]storedSegment{}}
 }
 
-// readLeft returns the frames before gapStart that join.Fit needs for run, and sets run.OwnStart. logRuns is in time
-// order. With an error it returns the frames that it has read.
+// readLeft returns the frames before gapStart that join.Fit needs for run, and sets run.OwnStart. logRuns is ordered
+// by End, and a run may contain gaps. With an error it returns the frames that it has read.
 func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, gapStart clock.Time,
 	run *backlogRun) (left []join.Frame, err error) {
 	run.OwnStart = r.backlog.locateOwnEdge(*run, logEdge{time: gapStart}, true)
@@ -57,13 +58,15 @@ func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, ga
 			if err != nil {
 				return left, ignoreDeletion(err)
 			}
+			if stored.End != edge || gapStart.Sub(edge) > maxJoinDistance {
+				return left, nil
+			}
 			if len(left) == 0 {
 				run.leftEdge, run.leftNext = logEdge{gapStart, optionalChecksum{stored.checksum, true}}, stored.next
 				run.OwnStart = r.backlog.locateOwnEdge(*run, run.leftEdge, true)
 			}
-			left = slices.Concat(stored.frames, left)
+			left, edge = slices.Concat(stored.frames, left), stored.Start
 		}
-		edge = logRun.Start
 	}
 	return left, nil
 }
@@ -112,7 +115,7 @@ func (r *neighborReader) readSegment(ctx context.Context, id segmentID) (storedS
 	}
 	provenance := plaintext.Provenance
 	r.cache[id] = storedSegment{
-		checksum: plaintext.CRC32C, frames: frames,
+		Interval: plaintext.Interval(), checksum: plaintext.CRC32C, frames: frames,
 		next: join.Frame{Earliest: provenance.NextEarliest, Latest: provenance.NextLatest, KeyframeHash: provenance.NextHash},
 	}
 	return r.cache[id], nil

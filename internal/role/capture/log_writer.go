@@ -150,19 +150,17 @@ func (w *logWriter) fitRun(ctx context.Context, run backlogRun) (join.Placement,
 	if err := w.writer.Flush(ctx); err != nil {
 		return join.Placement{}, err
 	}
+	tail := w.writer.GetTail()
 	if w.neighbors == nil {
-		w.neighbors = newNeighborReader(w.reader.ReadSegment, w.backlog)
+		w.neighbors = newNeighborReader(tail.ReadSegment, w.backlog)
 	}
+	w.neighbors.fetchSegment = tail.ReadSegment
 	reply := w.requestNextKeyframes(ctx)
 	readContext, cancel := context.WithTimeout(ctx, tailReadTimeout)
 	defer cancel()
 	repeatAttempts(readContext, func() {
-		tail := clock.Interval{Start: gap.Start.Add(-maxJoinDistance), End: gap.Start}
-		coverage, err := w.reader.ListRuns(readContext, w.assignment.id, tail)
-		if err == nil {
-			gap.Left, err = w.neighbors.readLeft(readContext, coverage.Runs, gap.Start, &run)
-		}
-		if err == nil {
+		var err error
+		if gap.Left, err = w.neighbors.readLeft(readContext, tail.ListSpans(), gap.Start, &run); err == nil {
 			cancel()
 		}
 	})

@@ -25,7 +25,7 @@ type transition struct {
 	enteredAt     time.Duration // the current epoch
 
 	newestEpoch   cluster.Epoch
-	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening
+	earlierEpochs []cluster.Epoch // of the same kind as newestEpoch, as of its opening, and with the seals decided since
 	// earlierImports are those before a newestEpoch that is no import. They can end after every other epoch.
 	earlierImports []cluster.Epoch
 }
@@ -108,6 +108,7 @@ func (w *Writer) finishRollover() {
 	w.sealOwnEpoch()
 	w.leaveEpoch()
 	if isDrained && w.followsOwnEpoch() {
+		w.earlierEpochs[len(w.earlierEpochs)-1].Seal = new(w.watermark.toSeal())
 		// Any recovery would reach the same seal, so recording need not wait for control.
 		w.enterEpoch(w.newestEpoch)
 	} else {
@@ -169,9 +170,13 @@ func (w *Writer) sealEpochs(epochs []cluster.Epoch, sealedEnd, closedEnd clock.T
 			done(sealedEnd, closedEnd)
 		}
 	}
-	for _, epoch := range epochs {
+	for index, epoch := range epochs {
 		if epoch.Seal == nil {
-			w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch, w.options.RequestsYield).addWaiter(onSealed)
+			job := w.sender.sealForeignEpoch(w.camera, epoch, w.newestEpoch, w.options.RequestsYield)
+			job.addWaiter(func(seal cluster.Seal, err error) {
+				epochs[index].Seal = &seal
+				onSealed(seal, err)
+			})
 			continue
 		}
 		if epoch.Seal.ExtendableUntil != 0 {
@@ -196,4 +201,12 @@ func (w *Writer) finishSealing(sealedEnd, closedEnd clock.Time) {
 	}
 	w.enterEpoch(w.newestEpoch)
 	w.advance()
+}
+
+// ListKnownEpochs returns the camera's epochs as of the latest transition, and the writer's own with its acknowledged
+// prefix as the Seal.
+func (w *Writer) ListKnownEpochs() []cluster.Epoch {
+	own := w.epoch
+	own.Seal = new(w.acknowledged.toSeal())
+	return slices.Concat(w.earlierEpochs, w.earlierImports, []cluster.Epoch{own})
 }
