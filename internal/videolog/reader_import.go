@@ -14,10 +14,7 @@ import (
 // interval. If control does not answer, it reports as unavailable the gaps that such an import may fill.
 func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
 	interval clock.Interval) (epochs []visibleEpoch) {
-	known := coverage.camera
-	gaps := coverage.listGaps(clock.Interval{
-		Start: max(interval.Start, known.AdmittedAt), End: min(interval.End, coverage.AcknowledgedUntil),
-	}, nil)
+	known, gaps := coverage.camera, coverage.listFillableGaps(interval)
 	if coverage.isCurrent || len(gaps) == 0 {
 		return nil
 	}
@@ -37,6 +34,13 @@ func (r *Reader) resolveUnseenImports(ctx context.Context, coverage *Coverage,
 	}
 	sortByStart(epochs, func(e visibleEpoch) clock.Time { return e.bound.Start })
 	return epochs
+}
+
+// listFillableGaps returns the gaps within interval in which an import can lie.
+func (c *Coverage) listFillableGaps(interval clock.Interval) []clock.Interval {
+	return c.listGaps(clock.Interval{
+		Start: max(interval.Start, c.camera.AdmittedAt), End: min(interval.End, c.AcknowledgedUntil),
+	}, nil)
 }
 
 func mayBeUnseenImport(known cluster.Camera, number uint32) bool {

@@ -51,12 +51,21 @@ func (r *Reader) ListRuns(ctx context.Context, camera string, interval clock.Int
 // ListFirstRuns is ListRuns with at most limit runs, at a cost that does not depend on the later ones.
 func (r *Reader) ListFirstRuns(ctx context.Context, camera string, interval clock.Interval, limit int) (Coverage,
 	error) {
+	return r.ListRunsAround(ctx, camera, interval, interval, limit)
+}
+
+// ListRunsAround is ListFirstRuns for a caller that needs only the gaps that overlap focus. Unless there is one, it does
+// not ask control for the imports that the view may lack in the rest of interval.
+func (r *Reader) ListRunsAround(ctx context.Context, camera string, interval, focus clock.Interval,
+	limit int) (Coverage, error) {
 	epochs, coverage, err := r.resolveCurrentEpochs(ctx, camera, interval)
 	if err != nil {
 		return Coverage{}, err
 	}
 	interval = r.addRuns(ctx, &coverage, epochs, interval, limit)
-	r.addRuns(ctx, &coverage, r.resolveUnseenImports(ctx, &coverage, interval), interval, limit)
+	if slices.ContainsFunc(coverage.listFillableGaps(interval), focus.Overlaps) {
+		r.addRuns(ctx, &coverage, r.resolveUnseenImports(ctx, &coverage, interval), interval, limit)
+	}
 	return coverage, ctx.Err()
 }
 

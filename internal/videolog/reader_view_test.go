@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -64,6 +65,22 @@ func TestReaderFindsEpochThatViewLacks(t *testing.T) {
 			c.requireSeconds(0, 1, 2)
 		})
 	}
+}
+
+func TestOnlyAGapInTheFocusWaitsForControl(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(0, 3, 4)
+		c.disconnectReader().isSilent = true
+		measureListing := func(focus clock.Interval) time.Duration {
+			startedAt := time.Now()
+			coverage, err := c.reader.ListRunsAround(t.Context(), cameraID, toInterval(0, 5), focus, 10)
+			require.NoError(t, err)
+			require.Len(t, coverage.Runs, 2)
+			return time.Since(startedAt)
+		}
+		require.Less(t, measureListing(toInterval(3, 5)), time.Second)
+		require.GreaterOrEqual(t, measureListing(toInterval(2, 5)), time.Second)
+	})
 }
 
 func TestPartitionedReaderDoesNotTrustReplacedOwner(t *testing.T) {

@@ -50,7 +50,7 @@ func (x *recordingIndex) readCoverage(ctx context.Context, camera *cluster.Camer
 	if interval.Start >= min(interval.End, facts.Now) {
 		return result, nil
 	}
-	getLiveCamera := sync.OnceValue(func() monitor.Camera { return x.cameras.GetStatus(ctx, camera) })
+	getLiveCamera := sync.OnceValue(func() monitor.Camera { return x.cameras.GetRecordingStatus(ctx, camera) })
 	if interval.End >= facts.Now.Add(-windowMargin) {
 		go getLiveCamera() // in parallel, so that a paused owner costs one timeout and not two
 	}
@@ -122,7 +122,7 @@ func (x *recordingIndex) readLogAround(ctx context.Context, facts gapindex.Facts
 	}
 	window, leadingRunCount := addMargins(interval), marginRunCount
 	for attempt := 0; ; attempt++ {
-		listed, err := x.reader.ListFirstRuns(ctx, facts.Camera.ID, window, leadingRunCount+runLimit)
+		listed, err := x.reader.ListRunsAround(ctx, facts.Camera.ID, window, interval, leadingRunCount+runLimit)
 		if err != nil {
 			return gapindex.Log{}, err
 		}
