@@ -5,6 +5,13 @@ import "time"
 // EstimatedSizeHeader gives the approximate number of bytes of an evidence download.
 const EstimatedSizeHeader = "Faircam-Estimated-Size"
 
+const (
+	// MaxSegmentBatchLength is the most segments that one GET /segments.tar reads.
+	MaxSegmentBatchLength = 1000
+	// FailedEntrySuffix ends the name of an entry of that archive that has a Problem instead of a segment.
+	FailedEntrySuffix = ".error"
+)
+
 // Segment describes about one second of acknowledged video.
 type Segment struct {
 	ID       string    `json:"id"`

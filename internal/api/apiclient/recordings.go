@@ -4,12 +4,15 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -42,7 +45,28 @@ func (c *Client) ReadSegment(ctx context.Context, camera, segmentID string, buff
 // call. It lies in buffer, which may be nil, and which ReadSegments grows and returns.
 func (c *Client) ReadSegments(ctx context.Context, camera string, start, end time.Time, buffer []byte,
 	handle func(segmentID string, body []byte)) ([]byte, error) {
-	response, err := c.Open(ctx, BuildPath("cameras", camera, "segments.tar"), BuildRangeQuery(start, end))
+	return c.readArchive(ctx, BuildPath("cameras", camera, "segments.tar"), BuildRangeQuery(start, end), buffer, handle)
+}
+
+// ReadSegmentBatch is ReadSegments for up to api.MaxSegmentBatchLength names of the form CAMERA/SEGMENT_ID, in any
+// order. readError is the *api.Problem that ReadSegment would have returned for the name, or nil.
+func (c *Client) ReadSegmentBatch(ctx context.Context, names []string, buffer []byte,
+	handle func(name string, body []byte, readError error)) ([]byte, error) {
+	return c.readArchive(ctx, "/segments.tar", url.Values{"id": {strings.Join(names, ",")}}, buffer,
+		func(entryName string, body []byte) {
+			name, hasFailed := strings.CutSuffix(entryName, api.FailedEntrySuffix)
+			if !hasFailed {
+				handle(name, body, nil)
+				return
+			}
+			problem := &api.Problem{}
+			handle(name, nil, cmp.Or(json.Unmarshal(body, problem), error(problem)))
+		})
+}
+
+func (c *Client) readArchive(ctx context.Context, path string, query url.Values, buffer []byte,
+	handle func(name string, body []byte)) ([]byte, error) {
+	response, err := c.Open(ctx, path, query)
 	if err != nil {
 		return buffer, err
 	}
@@ -59,7 +83,7 @@ func (c *Client) ReadSegments(ctx context.Context, camera string, start, end tim
 			_, err = output.ReadFrom(archive)
 		}
 		if err != nil {
-			return output.Bytes(), fmt.Errorf("read the segments of camera %s: %w", camera, err)
+			return output.Bytes(), fmt.Errorf("read the reply of GET %s: %w", path, err)
 		}
 		handle(header.Name, output.Bytes())
 	}

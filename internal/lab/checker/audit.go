@@ -14,23 +14,17 @@ import (
 const (
 	// gapVisibilityLimit is the time within which an open gap must be in the gap index.
 	gapVisibilityLimit = 5 * time.Second
-	maxAuditsPerSecond = 40
-	maxAuditPeriod     = 20 * time.Second
+	maxAuditsPerSecond = 200
 	usualRecordingLag  = 2 * time.Second
 	// expiryTolerance allows for a segment that straddles the retention horizon.
 	expiryTolerance = 2 * time.Second
 )
 
-// isSmallRun reports whether the run can afford a request for every segment and an audit every auditPeriod.
-func (o *Observer) isSmallRun() bool {
-	return o.config.RunCameraCount <= maxAuditsPerSecond*int(auditPeriod/time.Second)
-}
-
-// getAuditPeriod lengthens auditPeriod for a large run, as far as retention allows. Every segment is still listed
-// and read.
+// getAuditPeriod lengthens auditPeriod for a large share of cameras, as far as retention allows.
+// Every segment is still listed.
 func (o *Observer) getAuditPeriod() time.Duration {
-	return max(auditPeriod, min(time.Duration(o.config.RunCameraCount)*time.Second/maxAuditsPerSecond,
-		o.config.Retention/3, maxAuditPeriod))
+	return max(auditPeriod, min(time.Duration(len(o.config.Cameras))*time.Second/maxAuditsPerSecond, o.config.Retention/3,
+		MaxSettleTime/3))
 }
 
 // computeNextAudit returns to auditPeriod at the end of the run, which waits for each camera's last audit.

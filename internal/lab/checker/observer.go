@@ -55,7 +55,7 @@ type Config struct {
 	Start, ClusterStart time.Time
 	Duration            time.Duration
 	Retention           time.Duration
-	// RunCameraCount is the number of cameras of all observers, which lengthens the time between a camera's audits.
+	// RunCameraCount is the number of cameras of all observers. Above maxUnbatchedCameraCount, first reads share requests.
 	RunCameraCount int
 	// HasQuietGateways is true when nothing in the run stops or loads a gateway. Live events then come from only one.
 	HasQuietGateways bool
@@ -84,6 +84,7 @@ type Config struct {
 type Observer struct {
 	config      Config
 	watchers    map[string]*cameraWatcher
+	batcher     readBatcher
 	readBuffers chan []byte
 	rereadSlots chan struct{}
 	startedAt   time.Duration
@@ -116,6 +117,7 @@ func NewObserver(config Config) *Observer {
 		auditSlots: make(chan struct{}, maxConcurrentAudits*gatewayCount), probeSlots: make(chan struct{}, maxConcurrentProbes),
 		result: *newObservations(),
 	}
+	o.batcher.ready = make(chan struct{}, 1)
 	for range readCount {
 		o.readBuffers <- nil
 	}
@@ -140,6 +142,7 @@ func (o *Observer) Run(ctx context.Context) (*Observations, error) {
 		})
 	}
 	startTask(o.measureTimerDelay)
+	startTask(o.runFirstReads)
 	clients := o.config.Gateways.clients
 	if o.config.HasQuietGateways {
 		clients = clients[:1]

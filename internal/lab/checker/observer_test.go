@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -58,6 +60,7 @@ type mockSegment struct {
 	isAnnounced        bool
 	isListed           bool
 	isOmittedFromRange bool
+	isOmittedFromBatch bool
 	// readableAt is the time before which a read by ID reports the segment absent.
 	readableAt time.Time
 }
@@ -77,12 +80,23 @@ type mockGateway struct {
 	breaksRanges bool
 	// deniesRanges answers each range with 404.
 	deniesRanges bool
+	// isReadBack sets Config.ReadsBackAtEnd, which reads ranges.
+	isReadBack bool
+	// breaksBatches closes the connection after the first entry of each batch.
+	breaksBatches bool
+	// otherCameras have healthySegments and no intrusion.
+	otherCameras    []string
+	healthySegments []*mockSegment
 }
 
-func newMockGateway() *mockGateway {
+func newMockGateway(otherCameraCount int) *mockGateway {
 	g := &mockGateway{start: time.Now().Add(time.Second).Round(0)}
 	for index := -1; index < 5; index++ {
 		g.segments = append(g.segments, g.buildSegment(index, nil))
+		g.healthySegments = append(g.healthySegments, g.buildSegment(index, nil))
+	}
+	for index := range otherCameraCount {
+		g.otherCameras = append(g.otherCameras, fmt.Sprint("other-", index))
 	}
 	g.alerts = []api.Alert{{ID: "alert", Camera: testCamera, CaptureTime: g.start.Add(1100 * time.Millisecond)}}
 	return g
@@ -114,9 +128,12 @@ func (g *mockGateway) buildSegment(second int, editFrames func([]media.Frame) []
 }
 
 func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	const cameraPath = api.BasePath + "/cameras/" + testCamera
-	encoder := json.NewEncoder(writer)
+	camera, _, _ := strings.Cut(strings.TrimPrefix(request.URL.Path, api.BasePath+"/cameras/"), "/")
+	g = g.selectCamera(camera)
+	cameraPath, encoder := api.BasePath+"/cameras/"+camera, json.NewEncoder(writer)
 	switch request.URL.Path {
+	case api.BasePath + "/segments.tar":
+		g.writeBatch(writer, request)
 	case api.BasePath + "/events":
 		g.streamEvents(writer, request)
 	case api.BasePath + "/cameras":
@@ -145,6 +162,36 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 		}
 		_, _ = writer.Write(body)
 	}
+}
+
+// selectCamera returns the mock that serves the requests for camera.
+func (g *mockGateway) selectCamera(camera string) *mockGateway {
+	if strings.HasPrefix(camera, "other-") {
+		return &mockGateway{start: g.start, segments: g.healthySegments}
+	}
+	return g
+}
+
+func (g *mockGateway) writeBatch(writer http.ResponseWriter, request *http.Request) {
+	archive := tar.NewWriter(writer)
+	for name := range strings.SplitSeq(request.URL.Query().Get("id"), ",") {
+		camera, id, _ := strings.Cut(name, "/")
+		source := g.selectCamera(camera)
+		index := slices.IndexFunc(source.segments, func(s *mockSegment) bool { return s.ID == id })
+		body := source.getBody(index)
+		if body == nil {
+			name, body = name+api.FailedEntrySuffix, []byte(`{"status":404}`)
+		}
+		if !source.segments[index].isOmittedFromBatch {
+			_ = archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(body))})
+			_, _ = archive.Write(body)
+		}
+		if g.breaksBatches {
+			writer.(http.Flusher).Flush()
+			panic(http.ErrAbortHandler)
+		}
+	}
+	_ = archive.Close()
 }
 
 func (g *mockGateway) getBody(index int) []byte {
@@ -189,10 +236,16 @@ func (g *mockGateway) streamEvents(writer http.ResponseWriter, request *http.Req
 	for previous := (time.Time{}); SleepUntil(request.Context(), previous.Add(frameAgePeriod)); {
 		now := time.Now()
 		isDue := func(at time.Time) bool { return at.After(previous) && !at.After(now) }
-		for _, stored := range g.segments {
-			if stored.isAnnounced && isDue(stored.End) {
-				sendEvent(api.EventSegment, stored.Segment)
+		sendSegments := func(camera string) {
+			for _, stored := range g.selectCamera(camera).segments {
+				if item := stored.Segment; stored.isAnnounced && isDue(stored.End) {
+					item.Camera = camera
+					sendEvent(api.EventSegment, item)
+				}
 			}
+		}
+		for _, camera := range append(slices.Clip(g.otherCameras), testCamera) {
+			sendSegments(camera)
 		}
 		for _, alert := range g.alerts {
 			if isDue(alert.CaptureTime) {
@@ -222,9 +275,15 @@ func checkMockGateway(t *testing.T, g *mockGateway, runCameraCount int) (Result,
 	truth := &Truth{Duration: 4 * time.Second, Cameras: []CameraTruth{
 		newCameraTruth(Interval{-20 * time.Second, -18 * time.Second}, Interval{time.Second, 2 * time.Second}),
 	}}
+	cameras := []Camera{{ID: testCamera, VerifyFrame: verifyFrame}}
+	for _, id := range g.otherCameras {
+		other := newCameraTruth()
+		other.ID, other.Analyzed = id, false
+		cameras, truth.Cameras = append(cameras, Camera{ID: id, VerifyFrame: verifyFrame}), append(truth.Cameras, other)
+	}
 	observations, err := NewObserver(Config{
-		Gateways: gateways, Cameras: []Camera{{ID: testCamera, VerifyFrame: verifyFrame}}, Start: g.start,
-		ClusterStart: g.start, RunCameraCount: runCameraCount,
+		Gateways: gateways, Cameras: cameras, Start: g.start,
+		ClusterStart: g.start, RunCameraCount: runCameraCount, ReadsBackAtEnd: g.isReadBack,
 		Duration: truth.Duration, Retention: time.Hour, ConsumerCount: 2, ListsAlerts: true,
 		RecheckTimes: []time.Duration{3500 * time.Millisecond}, Logger: slog.New(slog.DiscardHandler),
 	}).Run(t.Context())
@@ -248,7 +307,8 @@ func TestCheckerDetectsDefects(t *testing.T) {
 			g.imported, g.segments[4].isAnnounced = g.segments[4], false
 		}, nil},
 		{"acknowledged segment is unreadable", func(g *mockGateway) { g.segments[2].body = nil }, []Kind{SegmentLost}},
-		{"every range breaks", func(g *mockGateway) { g.breaksRanges = true }, nil},
+		{"every range breaks", func(g *mockGateway) { g.isReadBack, g.breaksRanges = true, true }, nil},
+		{"every batch breaks", func(g *mockGateway) { g.breaksBatches = true }, nil},
 		{"first segment of an epoch is readable late", func(g *mockGateway) {
 			g.segments[2].ID, g.segments[2].readableAt = "7-0", g.segments[2].End.Add(300*time.Millisecond)
 		}, []Kind{SegmentLost}},
@@ -331,27 +391,40 @@ func TestCheckerDetectsDefects(t *testing.T) {
 
 const smallRunCameraCount, largeRunCameraCount = 200, 6000
 
+var otherCameraCount = flag.Int("other-cameras", 3, "healthy cameras that the observer of a large run also has")
+
 func assertViolations(t *testing.T, runCameraCount int, addDefect func(*mockGateway), expected ...Kind) {
 	clocktest.Run(t, func(t *testing.T) {
-		g := newMockGateway()
+		g := newMockGateway(0)
+		if runCameraCount == largeRunCameraCount {
+			g = newMockGateway(*otherCameraCount)
+		}
 		addDefect(g)
 		result, err := checkMockGateway(t, g, runCameraCount)
 		assert.NoError(t, err)
 		assert.ElementsMatch(t, expected, slices.Collect(maps.Keys(result.ViolationCounts)), "%d cameras: %+v", runCameraCount,
 			result.Violations)
-		assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS))
+		assert.GreaterOrEqual(t, result.Checked.VerifiedFrameCount, int64(4*testFPS*(1+len(g.otherCameras))))
 	})
 }
 
-func TestSmallRunReadsEverySegmentAtItsAcknowledgement(t *testing.T) {
+func TestEverySegmentIsReadAtItsAcknowledgement(t *testing.T) {
 	for index := 1; index <= 4; index++ {
-		assertViolations(t, smallRunCameraCount, func(g *mockGateway) {
-			g.segments[index].readableAt = g.segments[index].End.Add(300 * time.Millisecond)
-		}, SegmentLost)
+		for _, runCameraCount := range []int{smallRunCameraCount, largeRunCameraCount} {
+			assertViolations(t, runCameraCount, func(g *mockGateway) {
+				g.segments[index].readableAt = g.segments[index].End.Add(batchInterval + time.Millisecond)
+			}, SegmentLost)
+		}
 	}
 }
 
+func TestBatchThatOmitsASegmentIsALoss(t *testing.T) {
+	assertViolations(t, largeRunCameraCount, func(g *mockGateway) { g.segments[2].isOmittedFromBatch = true }, SegmentLost)
+}
+
 func TestRangeThatDeniesASegmentIsALoss(t *testing.T) {
-	assertViolations(t, largeRunCameraCount, func(g *mockGateway) { g.segments[2].isOmittedFromRange = true }, SegmentLost)
-	assertViolations(t, largeRunCameraCount, func(g *mockGateway) { g.deniesRanges = true }, SegmentLost)
+	assertViolations(t, largeRunCameraCount, func(g *mockGateway) {
+		g.isReadBack, g.segments[2].isOmittedFromRange = true, true
+	}, SegmentLost)
+	assertViolations(t, largeRunCameraCount, func(g *mockGateway) { g.isReadBack, g.deniesRanges = true, true }, SegmentLost)
 }

@@ -30,8 +30,8 @@ type trackedSegment struct {
 	storedAt  time.Duration // for Segment.StoredAt, since reads use Segment without the mutex
 	needsRead bool
 	needsList bool
-	// needsImmediateRead makes the first read one by ID that directly follows the acknowledgement.
-	needsImmediateRead bool
+	// isInBatch means that the observer's readBatcher reads it, and the watcher does not.
+	isInBatch bool
 	// listAttemptCount counts the audits before expiry that should have listed the segment.
 	listAttemptCount int
 	readError        error // of the last attempt before expiry
@@ -55,8 +55,6 @@ type cameraWatcher struct {
 	gaps         []Gap
 	silences     []Interval
 	nextAudit    time.Duration
-	// newestAnnounced is the segment of the last event.
-	newestAnnounced api.Segment
 	// auditedUntil is the time of the last audit that got a complete answer.
 	auditedUntil    time.Duration
 	auditError      error
@@ -100,10 +98,7 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 			w.scheduleRecheck(recheckTimes[0])
 			recheckTimes = recheckTimes[1:]
 		}
-		var immediateReads sync.WaitGroup // Neither the read nor the listing of a new segment waits for the other.
-		immediateReads.Go(func() { w.readNewSegments(ctx) })
 		w.auditIndexIfDue(ctx)
-		immediateReads.Wait()
 		next := w.readPendingSegments(ctx)
 		if len(recheckTimes) > 0 {
 			next = min(next, recheckTimes[0]+recheckDelay)
@@ -111,19 +106,6 @@ func (w *cameraWatcher) verifyRecording(ctx context.Context) {
 		timer.Reset(next - w.observer.getElapsed())
 	}
 	w.finishIteration()
-}
-
-// readNewSegments tests that the segments with needsImmediateRead are readable as soon as they are acknowledged.
-func (w *cameraWatcher) readNewSegments(ctx context.Context) {
-	for _, tracked := range w.listUnreadSegments() {
-		w.mutex.Lock()
-		isDue := tracked.needsImmediateRead
-		tracked.needsImmediateRead = false
-		w.mutex.Unlock()
-		if isDue && w.observer.getElapsed() <= tracked.End+w.observer.config.Retention {
-			w.readSegment(ctx, tracked)
-		}
-	}
 }
 
 // readPendingSegments reads every segment that needs it, and returns the time of the next iteration.
@@ -223,7 +205,7 @@ func (w *cameraWatcher) finishIteration() bool {
 func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Duration) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	recordedUntil := w.getRecordedUntil()
+	recordedUntil, isNew := w.getRecordedUntil(), w.segmentsByID[item.ID] == nil
 	tracked := w.trackSegment(item, receivedAt)
 	if tracked.announced {
 		return false
@@ -237,17 +219,15 @@ func (w *cameraWatcher) addAcknowledgement(item api.Segment, receivedAt time.Dur
 			item.ID, item.Machines)
 	}
 	followsGap := tracked.needsList && tracked.Start > recordedUntil // or segments without an event
-	// An audit that is almost due starts now, to test that a segment is listed and readable as soon as it is acknowledged.
+	// An audit that is almost due starts now, to test that a segment is listed as soon as it is acknowledged.
 	if followsGap || w.nextAudit-receivedAt < auditAdvance {
 		w.nextAudit = min(w.nextAudit, receivedAt)
 	}
-	// A gateway is most likely not to find a segment that starts an epoch or is on other machines than the last.
-	isRelocated := (Segment{ID: item.ID}).getEpoch() != (Segment{ID: w.newestAnnounced.ID}).getEpoch() ||
-		slices.ContainsFunc(item.Machines, func(machine string) bool { return !slices.Contains(w.newestAnnounced.Machines, machine) })
-	w.newestAnnounced = item
-	tracked.needsImmediateRead = w.observer.isSmallRun() || isRelocated || w.nextAudit <= receivedAt
-	// The other segments wait for the next audit, unless they would be half expired then.
-	if tracked.needsImmediateRead || w.nextAudit > tracked.Start+w.observer.config.Retention/2 {
+	if isNew && tracked.needsRead {
+		tracked.isInBatch = true
+		w.observer.batcher.addRead(firstRead{w, tracked})
+	}
+	if w.nextAudit <= receivedAt {
 		concurrency.SendSignal(w.wakeup)
 	}
 	return true
@@ -322,7 +302,7 @@ func (w *cameraWatcher) listUnreadSegments() []*trackedSegment {
 	defer w.mutex.Unlock()
 	var unread []*trackedSegment
 	for tracked := range w.pending {
-		if tracked.needsRead {
+		if tracked.needsRead && !tracked.isInBatch {
 			unread = append(unread, tracked)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/window"
@@ -169,11 +170,16 @@ type limitedReader struct {
 	limiter *window.ReadLimiter
 }
 
-// ReadSegment charges one second of the camera's bitrate, because the segment's size is unknown.
+// estimateSegmentSize returns the bytes of one second at the camera's bitrate.
+func estimateSegmentSize(camera *cluster.Camera) int64 {
+	return int64(camera.Spec.BitrateMbps * 1e6 / 8)
+}
+
+// ReadSegment charges an estimate, because the segment's size is unknown.
 func (r limitedReader) ReadSegment(ctx context.Context, cameraID string, epoch uint32,
 	sequence uint64) (result segment.Segment, err error) {
 	camera, _ := r.control.GetCamera(cameraID)
-	err = r.limiter.RunRead(ctx, cameraID, int64(camera.Spec.BitrateMbps*1e6/8), func() error {
+	err = r.limiter.RunRead(ctx, cameraID, estimateSegmentSize(&camera), func() error {
 		result, err = r.Reader.ReadSegment(ctx, cameraID, epoch, sequence)
 		return err
 	})

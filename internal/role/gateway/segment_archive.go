@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -105,20 +106,17 @@ func (s *playbackService) writeBatch(call *request, archive *tar.Writer, batch [
 	err := reads.Wait()
 	for _, read := range stored {
 		if err == nil && read.Body != nil {
-			err = writeArchiveEntry(archive, read)
+			err = writeArchiveEntry(archive, segment.FormatID(read.Epoch, read.Sequence), read.Start.Std(), read.Body.Bytes)
 		}
 		read.Body.Release()
 	}
 	return err
 }
 
-func writeArchiveEntry(archive *tar.Writer, stored segment.Segment) error {
-	err := archive.WriteHeader(&tar.Header{
-		Name: segment.FormatID(stored.Epoch, stored.Sequence), Size: int64(len(stored.Body.Bytes)), Mode: 0o600,
-		ModTime: stored.Start.Std(),
-	})
+func writeArchiveEntry(archive *tar.Writer, name string, modifiedAt time.Time, body []byte) error {
+	err := archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(body)), Mode: 0o600, ModTime: modifiedAt})
 	if err == nil {
-		_, err = archive.Write(stored.Body.Bytes)
+		_, err = archive.Write(body)
 	}
 	return err
 }

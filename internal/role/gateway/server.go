@@ -155,6 +155,7 @@ func (s *server) buildRecordings() {
 	}
 	playback.addRoutes(s.router)
 	playback.addArchiveRoutes(s.router)
+	playback.addBatchRoutes(s.router)
 	(&holdService{
 		env: s.env, control: s.control, reader: s.reader, cameras: s.cameras, authorizer: s.authorizer, auditor: s.auditor,
 		lists: s.lists, proxy: s.proxy,

@@ -103,6 +103,9 @@ func TestAccessFollowsTheSiteAtTheTimeOfRecording(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, send(west, "/cameras/a/segments/"+segments.Items[0].ID).status)
 	require.Equal(t, http.StatusOK, send(west, "/cameras/a/segments/"+segments.Items[1].ID).status)
 	require.Contains(t, send(west, "/cameras/a/segments.tar").body, segments.Items[1].ID)
+	eastName, westName := "a/"+segments.Items[0].ID, "a/"+segments.Items[1].ID
+	require.Equal(t, map[string]any{eastName: http.StatusForbidden, westName: segments.Items[1].CRC32C},
+		readBatch(t, westClient, eastName, westName))
 }
 
 func TestReusedCameraIDGivesNoAccessToTheEarlierCamerasEvents(t *testing.T) {

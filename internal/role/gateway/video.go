@@ -216,12 +216,20 @@ func (s *playbackService) readSegment(call *request, input *readSegmentInput) er
 			return err
 		}
 		defer stored.Body.Release()
-		if err := call.checkRecordedInSites(clock.Interval{Start: stored.Start, End: stored.End}); err != nil {
+		if err := s.authorizeSegment(call, stored.Header); err != nil {
 			return err
-		}
-		if call.auditDetail = describeNearbyVideo(stored.Start); s.auditor.allowItemEntry(call) {
-			call.auditDetail = describeInterval(stored.Interval())
 		}
 		return s.streams.writeBulk(call, stored.Body.Bytes)
 	})
+}
+
+// authorizeSegment checks the sites in which a segment of the call's camera was recorded, and sets the audit detail.
+func (s *playbackService) authorizeSegment(call *request, header segment.Header) error {
+	if err := call.checkRecordedInSites(header.Interval()); err != nil {
+		return err
+	}
+	if call.auditDetail = describeNearbyVideo(header.Start); s.auditor.allowItemEntry(call) {
+		call.auditDetail = describeInterval(header.Interval())
+	}
+	return nil
 }
