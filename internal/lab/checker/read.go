@@ -9,8 +9,9 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-// maxRangeSize bounds the bytes of one request, so that it fits in requestTimeout.
-const maxRangeSize = 4 << 20
+// maxRangeSize bounds the bytes of one request. A busy gateway shares its rate among all read slots, and their
+// requests must still end within requestTimeout.
+const maxRangeSize = 1 << 20
 
 // takeRange splits off the first segments of unread, which is in order, that one request can read. They are contiguous,
 // and all on their first read or all on a later one. The last reread is by ID, which also tests that route.
