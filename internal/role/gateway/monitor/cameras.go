@@ -91,6 +91,11 @@ func (c *Cameras) GetStatus(ctx context.Context, camera *cluster.Camera) Camera 
 	return c.collectStatuses(ctx, []*cluster.Camera{camera}, reportKey{camera: camera.ID, includeStages: true}, reuseAge)[0]
 }
 
+// GetRecordingStatus is GetStatus without the stages, which are most of its cost.
+func (c *Cameras) GetRecordingStatus(ctx context.Context, camera *cluster.Camera) Camera {
+	return c.collectStatuses(ctx, []*cluster.Camera{camera}, reportKey{camera: camera.ID}, reuseAge)[0]
+}
+
 // FetchUnstoredIntervals returns the times of the video of a camera that the named capture node may still add to the log.
 func (c *Cameras) FetchUnstoredIntervals(ctx context.Context, cameraID, nodeName string) ([]clock.Interval, error) {
 	node, _ := c.control.GetNode(nodeName)
