@@ -39,6 +39,7 @@ type commandLine struct {
 	Alert  cli.AlertCommand  `cmd:"" group:"Operation" aliases:"alerts" help:"List, watch, acknowledge and resolve alerts."`
 	Output cli.OutputCommand `cmd:"" group:"Operation" help:"Send events to webhooks and MQTT brokers."`
 	User   cli.UserCommand   `cmd:"" group:"Operation" help:"Manage users."`
+	Group  cli.GroupCommand  `cmd:"" group:"Operation" help:"Give the groups of single sign-on their roles."`
 	Token  cli.TokenCommand  `cmd:"" group:"Operation" help:"Manage API tokens."`
 	Audit  cli.AuditCommand  `cmd:"" group:"Operation" help:"List who viewed, exported or changed what."`
 

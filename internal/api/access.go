@@ -2,19 +2,21 @@ package api
 
 import "time"
 
-// SignIn is the body of POST /session. It has either Token, or Username and Password.
+// SignIn is the body of POST /session. It has Token, or Authorization, or Username and Password.
 type SignIn struct {
-	Username string `json:"username,omitempty" maxLength:"128"`
-	Password string `json:"password,omitempty" maxLength:"1024"`
-	Token    string `json:"token,omitempty" maxLength:"1024"`
+	Username      string             `json:"username,omitempty" maxLength:"128"`
+	Password      string             `json:"password,omitempty" maxLength:"1024"`
+	Token         string             `json:"token,omitempty" maxLength:"1024"`
+	Authorization *AuthorizationCode `json:"authorization,omitempty"`
 }
 
 // Session describes the caller.
 type Session struct {
-	Name  string   `json:"name" doc:"The caller's name in the audit log."`
-	User  string   `json:"user,omitempty" doc:"Absent for a token that belongs to no user."`
-	Role  string   `json:"role" enum:"viewer,operator,admin"`
-	Sites []string `json:"sites" doc:"An empty list means every site."`
+	Name           string   `json:"name" doc:"The caller's name in the audit log."`
+	User           string   `json:"user,omitempty" doc:"Absent for a token that belongs to no user."`
+	Role           string   `json:"role" enum:"viewer,operator,admin"`
+	Sites          []string `json:"sites" doc:"An empty list means every site."`
+	IsSingleSignOn bool     `json:"single_sign_on,omitempty"`
 }
 
 // PasswordChange is the body of PUT /session/password.
@@ -32,14 +34,16 @@ type UserSpec struct {
 
 // User is a person or a service account.
 type User struct {
-	Name         string    `json:"name"`
-	Role         string    `json:"role"`
-	Sites        []string  `json:"sites" doc:"An empty list means every site."`
-	HasPassword  bool      `json:"has_password"`
-	ManagedByHub bool      `json:"managed_by_hub,omitempty" doc:"In a cell, the user is a copy of the hub's."`
-	PendingCells []string  `json:"pending_cells,omitempty" doc:"In a hub's reply to a change, the cells in which the user's former access lasts until their next contact."`
-	CreatedAt    time.Time `json:"created_at"`
-	ETag         string    `json:"etag" doc:"The value for If-Match."`
+	Name           string    `json:"name"`
+	Role           string    `json:"role"`
+	Sites          []string  `json:"sites" doc:"An empty list means every site."`
+	HasPassword    bool      `json:"has_password"`
+	IsSingleSignOn bool      `json:"single_sign_on,omitempty" doc:"The user has the role and sites of its groups, or the role none."`
+	Groups         []string  `json:"groups,omitempty"`
+	ManagedByHub   bool      `json:"managed_by_hub,omitempty" doc:"In a cell, the user is a copy of the hub's."`
+	PendingCells   []string  `json:"pending_cells,omitempty" doc:"In a hub's reply to a change, the cells in which the user's former access lasts until their next contact."`
+	CreatedAt      time.Time `json:"created_at"`
+	ETag           string    `json:"etag" doc:"The value for If-Match."`
 }
 
 // Layout is a named list of cameras for the console's video wall.

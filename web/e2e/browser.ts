@@ -6,9 +6,9 @@ import { PASSWORD } from './cluster';
 
 /**
  * Opens url in a new Chromium from PATH, whose time zone differs from the cluster's. The test fails on
- * an uncaught exception, a Content-Security-Policy violation or a request to another origin.
+ * an uncaught exception, a Content-Security-Policy violation or a request to another origin than allowedOrigin.
  */
-export async function openPage(url: string, args: string[] = []): Promise<Page> {
+export async function openPage(url: string, args: string[] = [], allowedOrigin = ''): Promise<Page> {
   const browser = await chromium.launch({ executablePath: execSync('command -v chromium').toString().trim(), args });
   const context = await browser.newContext({
     viewport: { width: 1600, height: 900 },
@@ -24,7 +24,7 @@ export async function openPage(url: string, args: string[] = []): Promise<Page> 
   page.on('request', (request) => {
     const { protocol, origin } = new URL(request.url());
     // Chromium's own form controls load data: URLs.
-    if (protocol !== 'data:' && origin !== new URL(url).origin) violations.push(request.url());
+    if (protocol !== 'data:' && ![new URL(url).origin, allowedOrigin].includes(origin)) violations.push(request.url());
   });
   onTestFinished(async ({ task }) => {
     if (task.result?.state === 'fail') console.log(await page.locator('body').ariaSnapshot());

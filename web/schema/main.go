@@ -18,6 +18,7 @@ var rootTypes = []any{
 	api.AuditEntry{}, api.Camera{}, api.CameraSpec{}, api.Cell{}, api.Coverage{}, api.FeedState{}, api.Layout{}, api.Loss{},
 	api.Output{}, api.OutputRefusal{}, api.ProbeResult{}, api.Retention{}, api.Session{}, api.Site{}, api.Status{},
 	api.StatusSample{}, api.Timeline{}, api.Token{}, api.UnreachableVideo{}, api.User{},
+	api.Authorization{}, api.AuthorizationCode{}, api.Group{}, api.IdentityProvider{},
 }
 
 func main() {

@@ -24,7 +24,7 @@ const maxDeletedAccessCopies = 10_000
 
 // accessKinds tells, for each kind that has copies, whether a deletion revokes something and so must be kept.
 var accessKinds = map[string]bool{
-	"user": true, "token": true, cameraTombstoneKind: true, accessBaselineKind: true, formerRecordNodeKind: true,
+	"user": true, "token": true, "group": true, cameraTombstoneKind: true, accessBaselineKind: true, formerRecordNodeKind: true,
 	controlclient.HubAccessKind: false, "revoked_session": false, "revoked_bootstrap_token": false,
 	controlclient.NodeRevocationKind: false, controlclient.JoinRevocationKind: false,
 }

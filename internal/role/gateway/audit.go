@@ -101,7 +101,7 @@ func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*
 }
 
 // namedCollections are the first parts of the paths whose second part is a name.
-var namedCollections = []string{"alerts", "cameras", "cells", "nodes", "outputs", "sites", "tokens", "users"}
+var namedCollections = []string{"alerts", "cameras", "cells", "groups", "nodes", "outputs", "sites", "tokens", "users"}
 
 // describeObject names what a path addresses, such as "user alice" or "hold h1 of camera c1".
 func describeObject(path string) string {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/gateway/sso"
 )
 
 // Config holds the gateway's settings.
@@ -34,6 +35,7 @@ type Config struct {
 	HubListen         string         `group:"Cells" placeholder:"HOST:PORT" help:"Address at which the hub calls this gateway of a cell. Default: the host of --listen, and its port plus 4."`
 	HubAdvertise      string         `group:"Cells" placeholder:"HOST:PORT" help:"Address at which the hub reaches --hub-listen. Default: --hub-listen."`
 	CellBacklogRate   float64        `group:"Cells" default:"200" help:"Most events a second that a hub copies from the backlogs of all cells. New alerts do not wait for it."`
+	SingleSignOn      sso.Config     `embed:"" group:"Single sign-on"`
 	// ReadPlaintext is off because a forged unencrypted segment would be served and signed. Turn it on while the
 	// cluster keeps video that the first release recorded with --store-plaintext. See journal/plaintext-segments.md.
 	ReadPlaintext bool `group:"Gateway" help:"Trust unencrypted segments that the first release recorded with --store-plaintext."`

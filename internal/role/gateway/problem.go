@@ -29,7 +29,7 @@ const (
 )
 
 // secretLocation matches the inputs whose values may hold a credential. "body" is the whole body.
-var secretLocation = regexp.MustCompile(`(?i)^body$|password|token|secret|signature|url`)
+var secretLocation = regexp.MustCompile(`(?i)^body$|password|token|secret|signature|url|authorization`)
 
 var errorStatuses = []struct {
 	err    error
@@ -45,6 +45,8 @@ var errorStatuses = []struct {
 	{auth.ErrExceedsUser, http.StatusUnprocessableEntity},
 	{auth.ErrLimitReached, http.StatusConflict},
 	{auth.ErrManagedByHub, http.StatusConflict},
+	{auth.ErrManagedByProvider, http.StatusConflict},
+	{auth.ErrProviderUserRefused, http.StatusForbidden},
 	{auth.ErrLastAdmin, http.StatusConflict},
 	{controlclient.ErrPreconditionFailed, http.StatusPreconditionFailed},
 	{controlclient.ErrNotFound, http.StatusNotFound},

@@ -17,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/role/gateway/output"
+	"github.com/faircam/faircam/internal/role/gateway/sso"
 	"github.com/faircam/faircam/internal/role/gateway/video"
 	"github.com/faircam/faircam/internal/role/gateway/window"
 )
@@ -31,6 +32,7 @@ type server struct {
 
 	// The parts that all services share.
 	auth        *auth.Service
+	provider    *sso.Provider
 	cameras     *monitor.Cameras
 	directory   *cameraDirectory
 	view        *viewGuard
@@ -77,6 +79,9 @@ func (s *server) buildRouter() (err error) {
 		Documents: controlDocuments{s.control}, ClusterSecret: env.Credentials.SigningKey,
 		BootstrapTokenHash: env.Credentials.AdminTokenHash, Now: func() time.Time { return env.Clock.Now().Std() },
 	}); err != nil {
+		return err
+	}
+	if s.provider, err = sso.NewProvider(s.config.SingleSignOn); err != nil {
 		return err
 	}
 	s.cameras = monitor.NewCameras(s.control, env.Clock, env.Client)
@@ -179,7 +184,7 @@ func (s *server) buildAdministration() {
 	(&modelService{control: s.control, client: s.env.Client}).addRoutes(s.router)
 	(&accountService{
 		env: s.env, control: s.control, auth: s.auth, cookieName: s.auth.GetCookieName(), authorizer: s.authorizer,
-		view: s.view, directory: s.directory, lists: s.lists, hub: s.hub,
+		view: s.view, directory: s.directory, lists: s.lists, hub: s.hub, provider: s.provider,
 	}).addRoutes(s.router)
 	outputs := output.NewService(output.Options{
 		Environment: s.env.GetEventEnvironment(), Feed: s.feed, Events: s.events, Publisher: s.publisher,

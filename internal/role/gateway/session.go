@@ -11,6 +11,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
+	"github.com/faircam/faircam/internal/role/gateway/sso"
 )
 
 // accountService serves sessions, users, tokens and saved layouts.
@@ -24,19 +25,23 @@ type accountService struct {
 	directory  *cameraDirectory
 	lists      *listLimiter
 	hub        *hub.Service
+	// provider is nil without single sign-on.
+	provider *sso.Provider
 }
 
 func (s *accountService) addRoutes(routes *router) {
 	s.addSessionRoutes(routes)
 	s.addLayoutRoutes(routes)
+	s.addProviderRoutes(routes)
 	s.addUserRoutes(routes)
+	s.addGroupRoutes(routes)
 	s.addTokenRoutes(routes)
 }
 
 func (s *accountService) addSessionRoutes(routes *router) {
 	addRoute(routes, route{
 		id: "sign_in", method: http.MethodPost, path: "/session", servedBy: servedByHub, public: true, maxBodyBytes: 16 << 10,
-		summary: "Sign in with a password or a token, and set the session cookie",
+		summary: "Sign in with a password, a token or the identity provider's code, and set the session cookie",
 	}, s.signIn)
 	addRoute(routes, route{
 		id: "get_session", method: http.MethodGet, path: "/session", servedBy: servedByHub, role: auth.RoleViewer,
@@ -60,6 +65,8 @@ func (s *accountService) signIn(call *request, input *signInInput) (_ *jsonReply
 	switch body := input.Body; {
 	case body.Token != "":
 		call.principal, err = s.authorizer.authenticateToken(body.Token)
+	case body.Authorization != nil:
+		call.principal, err = s.authenticateWithProvider(call, body.Authorization)
 	case body.Username == "":
 		return nil, newFieldProblem("body.username", "", "send username and password, or token")
 	default:
@@ -136,6 +143,7 @@ func (s *accountService) setSessionCookie(call *request, value string) {
 
 func convertPrincipal(principal auth.Principal) api.Session {
 	return api.Session{
-		Name: principal.Name, User: principal.User, Role: string(principal.Role), Sites: formatSites(principal.Grant),
+		IsSingleSignOn: principal.IsSingleSignOn(),
+		Name:           principal.Name, User: principal.User, Role: string(principal.Role), Sites: formatSites(principal.Grant),
 	}
 }

@@ -184,8 +184,13 @@ func describeGrant(grant auth.Grant) string {
 func formatSites(grant auth.Grant) []string { return append([]string{}, grant.Sites...) }
 
 func (s *accountService) convertUser(user auth.User) api.User {
+	var groups []string
+	if user.Provider != nil {
+		groups = user.Provider.Groups
+	}
 	return api.User{
-		Name: user.Name, Role: string(user.Role), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "",
+		IsSingleSignOn: user.Provider != nil, Groups: groups,
+		Name: user.Name, Role: cmp.Or(string(user.Role), "none"), Sites: formatSites(user.Grant), HasPassword: user.PasswordHash != "",
 		CreatedAt: user.CreatedAt, ETag: s.computeUserETag(user), ManagedByHub: user.IsManagedByHub,
 	}
 }

@@ -4,6 +4,7 @@ import { SegmentedControl } from '../ui/fields';
 import { EmptyState } from '../ui/indicators';
 import { AuditPanel } from './AuditPanel';
 import { CameraPanel } from './CameraPanel';
+import { GroupPanel } from './GroupPanel';
 import { OutputPanel } from './OutputPanel';
 import { SitePanel } from './SitePanel';
 import { TokenPanel } from './TokenPanel';
@@ -13,6 +14,7 @@ const PANELS = {
   cameras: CameraPanel,
   sites: SitePanel,
   users: UserPanel,
+  groups: GroupPanel,
   tokens: TokenPanel,
   outputs: OutputPanel,
   audit_log: AuditPanel,

@@ -17,7 +17,7 @@ const COLUMNS: Column<User>[] = [
   { title: 'Name', width: '1fr', render: (user) => <strong>{user.name}</strong> },
   { title: 'Role', width: '100px', render: (user) => formatIdentifier(user.role) },
   { title: 'Sites', width: '2fr', render: (user) => formatSiteLimit(user.sites) },
-  { title: 'Signs in with', width: '120px', render: (user) => (user.has_password ? 'Password' : 'Tokens only') },
+  { title: 'Signs in with', width: '120px', render: describeSignIn },
   { title: 'Created', width: '150px', render: (user) => formatDateTime(user.created_at) },
   {
     title: '',
@@ -25,7 +25,7 @@ const COLUMNS: Column<User>[] = [
     isRightAligned: true,
     render: (user) => (
       <>
-        <Button variant="plain" onClick={() => openDialog(<UserDialog user={user} />)}>
+        <Button variant="plain" disabled={user.single_sign_on} onClick={() => openDialog(<UserDialog user={user} />)}>
           Edit
         </Button>
         <Button variant="plain" onClick={() => openDialog(<DeleteUserDialog user={user} />)}>
@@ -35,6 +35,11 @@ const COLUMNS: Column<User>[] = [
     ),
   },
 ];
+
+function describeSignIn(user: User): string {
+  if (user.single_sign_on) return 'Single sign-on';
+  return user.has_password ? 'Password' : 'Tokens only';
+}
 
 export function UserPanel() {
   const { data, error } = useQuery(queryUsers());

@@ -6,6 +6,7 @@ const ACTION_LABELS: Record<string, string> = {
   put_camera: 'Save camera',
   put_cameras: 'Import cameras',
   put_user: 'Save user',
+  put_group: 'Save group',
   put_site: 'Save site',
   put_output: 'Save output',
   put_layout: 'Save layout',

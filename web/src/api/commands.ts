@@ -3,7 +3,8 @@ import { encodeInterval, encodeTime, type Interval } from '../lib/time';
 import { encodePath, requestJson } from './http';
 import type * as api from './types';
 
-export type Credentials = { token: string } | { username: string; password: string };
+export type Credentials =
+  { token: string } | { authorization: api.AuthorizationCode } | { username: string; password: string };
 export type NodeAction = 'drain' | 'undrain' | 'decommission';
 
 export interface Grant {
@@ -86,6 +87,9 @@ export const putUser = (name: string, body: Grant & { password?: string }, etag?
   requestJson<api.User>('PUT', encodePath`/users/${name}`, { body, headers: requireVersion(etag) });
 export const deleteUser = ({ name, etag }: api.User) =>
   requestJson('DELETE', encodePath`/users/${name}`, { headers: requireVersion(etag) });
+export const putGroup = (name: string, body: Grant) =>
+  requestJson<api.Group>('PUT', encodePath`/groups/${name}`, { body });
+export const deleteGroup = (name: string) => requestJson('DELETE', encodePath`/groups/${name}`);
 export const createToken = (body: Grant & { name: string; user?: string; ttl_seconds?: number }) =>
   requestJson<api.Token>('POST', '/tokens', { body });
 

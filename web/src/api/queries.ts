@@ -42,6 +42,10 @@ export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alert
 export const queryHolds = () => queryAllPages<api.Hold>('/holds', { partial: true });
 export const queryCells = () => queryAllPages<api.Cell>('/cells');
 export const queryUsers = () => queryAllPages<api.User>('/users');
+export const queryGroups = () => queryAllPages<api.Group>('/groups');
+export const queryIdentityProvider = () => queryJson<api.IdentityProvider>('/session/provider');
+export const queryAuthorization = (redirectUri: string) =>
+  queryJson<api.Authorization>('/session/provider/authorization', { redirect_uri: redirectUri });
 export const querySites = () => queryAllPages<api.Site>('/sites', { partial: true });
 export const queryLayouts = () => queryAllPages<api.Layout>('/session/layouts');
 export const queryUnreachableVideo = () => queryAllPages<api.UnreachableVideo>('/status/unreachable-video');

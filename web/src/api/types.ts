@@ -6,10 +6,13 @@ export type {
   AlertUpdate,
   ArmedPeriod,
   AuditEntry,
+  Authorization,
+  AuthorizationCode,
   CameraCounts,
   Cell,
   Health,
   Hold,
+  IdentityProvider,
   Layout,
   Loss,
   Node as ClusterNode,
@@ -71,6 +74,7 @@ export type Alert = Narrow<
 export type Timeline = Omit<schema.Timeline, 'alerts'> & { alerts: Alert[] };
 export type Session = Narrow<schema.Session, { role: Role }>;
 export type User = Narrow<schema.User, { role: Role }>;
+export type Group = Narrow<schema.Group, { role: Role }>;
 export type Gap = Omit<schema.Gap, 'camera'>;
 export type FeedState = Narrow<schema.FeedState, { role: Role }>;
 export type Token = Narrow<schema.Token, { role: Role; current_access?: { role: Role | 'none'; sites: string[] } }>;

@@ -11,8 +11,10 @@ import { PropertyList } from '../ui/indicators';
 
 export function AccountDialog() {
   if (!session.value) return null;
-  const { name, user, role, sites } = session.value;
-  const passwordButton = user && <Button onClick={() => openDialog(<PasswordDialog />)}>Change password</Button>;
+  const { name, user, role, sites, single_sign_on } = session.value;
+  const passwordButton = user && !single_sign_on && (
+    <Button onClick={() => openDialog(<PasswordDialog />)}>Change password</Button>
+  );
   return (
     <Dialog title={name} submitLabel="Sign out" onSubmit={signOut} secondaryActions={passwordButton}>
       <PropertyList

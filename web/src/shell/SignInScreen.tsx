@@ -1,6 +1,9 @@
 import { useEffect, useState } from 'preact/hooks';
 import { playSound } from '../alerts/sound';
+import { queryIdentityProvider } from '../api/queries';
+import { useQuery } from '../state/polling';
 import { signIn, signInNotice } from '../state/session';
+import { goToProvider } from '../state/single-sign-on';
 import { Button } from '../ui/Button';
 import { SegmentedControl, TextField } from '../ui/fields';
 import { ErrorMessage } from '../ui/indicators';
@@ -15,6 +18,7 @@ export function SignInScreen() {
   const [password, setPassword] = useState('');
   const [token, setToken] = useState('');
   const action = useAction();
+  const { data: provider } = useQuery(queryIdentityProvider());
   const notice = signInNotice.value;
   useEffect(() => {
     if (notice) playSound('disconnected');
@@ -50,6 +54,11 @@ export function SignInScreen() {
       <Button type="submit" variant="primary" disabled={action.isPending}>
         Sign in
       </Button>
+      {provider?.issuer && (
+        <Button disabled={action.isPending} onClick={() => action.run('Sign in', goToProvider)}>
+          Use single sign-on
+        </Button>
+      )}
     </form>
   );
 }

@@ -4,6 +4,7 @@ import { describeError, hasStatus, httpEvents, waitForCookie } from '../api/http
 import { querySession } from '../api/queries';
 import { ROLES, type Role, type Session } from '../api/types';
 import { MINUTE } from '../lib/time';
+import { consumeProviderRedirect, isProviderRedirect, requireNewProviderLogin } from './single-sign-on';
 
 /** Undefined until the first reply, and null while signed out. */
 export const session = signal<Session | null | undefined>(undefined);
@@ -29,6 +30,7 @@ export async function signIn(credentials: Credentials): Promise<void> {
 }
 
 export async function signOut(): Promise<void> {
+  requireNewProviderLogin();
   await deleteSession();
   cookieChannel.postMessage('changed');
   location.reload();
@@ -75,11 +77,21 @@ function consumeLinkToken(): boolean {
   return true;
 }
 
+async function finishSingleSignOn(): Promise<void> {
+  try {
+    await signIn(consumeProviderRedirect());
+  } catch (error) {
+    signInNotice.value = describeError(error);
+    await renewSession();
+  }
+}
+
 export function startSession(): void {
   const renewIfSignedIn = () => {
     if (session.peek()) void renewSession();
   };
-  if (!consumeLinkToken()) void renewSession();
+  if (isProviderRedirect()) void finishSingleSignOn();
+  else if (!consumeLinkToken()) void renewSession();
   addEventListener('hashchange', consumeLinkToken);
   httpEvents.addEventListener('unauthorized', renewIfSignedIn);
   cookieChannel.addEventListener('message', renewIfSignedIn);

@@ -98,6 +98,9 @@ func NewForwardedPrincipal(name string, grant Grant) Principal {
 // IsForwarded reports whether the principal is from NewForwardedPrincipal.
 func (p Principal) IsForwarded() bool { return strings.HasPrefix(p.Name, forwardedNamePrefix) }
 
+// IsSingleSignOn reports whether the identity provider has authenticated the principal.
+func (p Principal) IsSingleSignOn() bool { return p.subject.ProviderTime != 0 }
+
 // GetTokenID returns the ID of the API token behind the principal, or "" for a password sign-in.
 func (p Principal) GetTokenID() string { return p.subject.TokenID }
 
@@ -109,4 +112,6 @@ type subject struct {
 	// PasswordID changes with the user's password.
 	PasswordID string `json:"p,omitempty"`
 	SessionID  string `json:"s,omitempty"`
+	// ProviderTime is when the identity provider confirmed the user, in Unix milliseconds. It is zero for other credentials.
+	ProviderTime int64 `json:"o,omitempty"`
 }

@@ -9,8 +9,9 @@ import "fmt"
 // The remaining admin is the caller, unless the change affects the caller. Then it is another user with a password.
 func (s *Service) guardRemainingAdmin(caller Principal, userName, tokenID string) ([]Version, error) {
 	affectsUser := userName != "" && caller.Owner == userName
-	// A cell must keep an admin of its own, for the time in which it is cut off.
-	if !affectsUser && !caller.IsForwarded() && (tokenID == "" || caller.GetTokenID() != tokenID) {
+	// A cell must keep an admin of its own, for the time in which it is cut off. The same holds for an outage of the
+	// identity provider.
+	if !affectsUser && !caller.IsForwarded() && !caller.IsSingleSignOn() && (tokenID == "" || caller.GetTokenID() != tokenID) {
 		guards := []Version{s.getVersion(userKind, caller.Owner), s.getTokenVersion(caller.GetTokenID())}
 		if current, err := s.Refresh(caller); err != nil || !current.isClusterAdmin() {
 			return nil, fmt.Errorf("%w: %s has just lost the admin role", ErrLastAdmin, caller.Name)

@@ -16,6 +16,8 @@ var ErrManagedByHub = errors.New("the user is managed by the hub: change it ther
 func (u User) checkEditable() error {
 	if u.IsManagedByHub {
 		return fmt.Errorf("user %q: %w", u.Name, ErrManagedByHub)
+	} else if u.Provider != nil {
+		return fmt.Errorf("user %q: %w: change those instead", u.Name, ErrManagedByProvider)
 	}
 	return nil
 }

@@ -16,13 +16,14 @@ const (
 
 	userKind             = "user"
 	tokenKind            = "token"
+	groupKind            = "group"
 	revokedSessionKind   = "revoked_session"
 	layoutsKind          = "wall_layouts"
 	revokedBootstrapKind = "revoked_bootstrap_token"
 )
 
 // ListedKinds are the kinds of the documents that the API lists.
-var ListedKinds = []string{userKind, tokenKind, layoutsKind, revokedBootstrapKind}
+var ListedKinds = []string{userKind, tokenKind, groupKind, layoutsKind, revokedBootstrapKind}
 
 // Documents is the replicated store of users and tokens. Reads come from a local cache.
 type Documents interface {

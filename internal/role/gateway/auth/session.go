@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -45,13 +46,15 @@ func (s *Service) GetCookieName() string {
 	return "faircam_session_" + s.computeMAC(purposeCookieName, "")[:8]
 }
 
-// CreateSession returns a cookie value for principal. It renews the principal's session, if any.
+// CreateSession returns a cookie value for principal. It renews the principal's session, if any, except one of single
+// sign-on: only the provider knows whether that user still exists.
 func (s *Service) CreateSession(principal Principal) string {
 	credential := principal.subject
 	if credential.SessionID == "" {
 		credential.SessionID = rand.Text()
 	}
-	return s.signClaims(purposeSession, claims{subject: credential, ExpiresAt: s.now().Add(SessionLifetime).UnixMilli()})
+	expiresAt := cmp.Or(credential.ProviderTime, s.now().UnixMilli()) + SessionLifetime.Milliseconds()
+	return s.signClaims(purposeSession, claims{subject: credential, ExpiresAt: expiresAt})
 }
 
 // AuthenticateSession verifies a cookie value from CreateSession.

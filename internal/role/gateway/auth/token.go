@@ -107,6 +107,9 @@ func (s *Service) bindToUser(token *Token) error {
 	if err != nil {
 		return err
 	}
+	if user.Provider != nil { // The token would outlive the account at the provider.
+		return fmt.Errorf("user %q: %w: create the token for a local user", user.Name, ErrManagedByProvider)
+	}
 	token.UserID = user.ID
 	if token.Role == "" {
 		token.Role = user.Role

@@ -23,6 +23,8 @@ type User struct {
 	CreatedAt    time.Time
 	// IsManagedByHub marks a cell's copy of a user of its hub.
 	IsManagedByHub bool `json:",omitempty"`
+	// Provider is nil for a local user.
+	Provider *ProviderAccount `json:",omitempty"`
 }
 
 // GetUser returns the user with the given name.
@@ -31,11 +33,17 @@ func (s *Service) GetUser(name string) (User, error) {
 	if !found {
 		return User{}, fmt.Errorf("user %q: %w", name, ErrNotFound)
 	}
-	return user, nil
+	return s.addGroupAccess(user), nil
 }
 
 // ListUsers returns every user, ordered by name.
-func (s *Service) ListUsers() []User { return listDocuments[User](s.documents, userKind) }
+func (s *Service) ListUsers() []User {
+	users := listDocuments[User](s.documents, userKind)
+	for index, user := range users {
+		users[index] = s.addGroupAccess(user)
+	}
+	return users
+}
 
 // UserChange names the user that a call changes, and who calls.
 type UserChange struct {
@@ -105,7 +113,7 @@ func (s *Service) setPassword(ctx context.Context, user *User, password string) 
 // DeleteUser deletes a user. Its tokens, sessions and links stop working with that one write.
 func (s *Service) DeleteUser(ctx context.Context, change UserChange) error {
 	user, revision, found := loadDocument[User](s.documents, userKind, change.Name)
-	if err := change.Check(user); err != nil {
+	if err := change.Check(s.addGroupAccess(user)); err != nil {
 		return err
 	} else if !found {
 		return fmt.Errorf("user %q: %w", change.Name, ErrNotFound)
@@ -159,7 +167,10 @@ func (s *Service) AuthenticatePassword(ctx context.Context, attempt Login) (Prin
 
 func (s *Service) resolveUser(credential subject) (Principal, error) {
 	user, err := s.GetUser(credential.User)
-	if err != nil || user.PasswordHash == "" || user.PasswordID != credential.PasswordID {
+	if user.Provider != nil && user.Role == "" {
+		return Principal{}, fmt.Errorf("%w: no group of the user has a role any more: ask an admin", ErrUnauthenticated)
+	}
+	if err != nil || user.PasswordHash == "" && user.Provider == nil || user.PasswordID != credential.PasswordID {
 		return Principal{}, fmt.Errorf("%w: the user was deleted or its password changed: sign in again", ErrUnauthenticated)
 	}
 	return Principal{Name: user.Name, User: user.Name, Owner: user.Name, Grant: user.Grant, subject: credential}, nil
