@@ -28,14 +28,36 @@ An owner's main stream that is refused for 2 s has a claim. A recorder also answ
 A node first asks for a second session of the stream that it would close. Only if that is refused too does it close it, and refused substreams do not dial while a claim lasts.
 Each rank waits one second more than the one below, which orders the nodes without a message. The probe can still be wrong where the probed channel has a limit of its own, so claims last 10 s and their pauses double.
 
-The arbiter within one camera (`session_arbiter.go`) stays. It handles a limit for each stream, which a second session of another channel cannot show.
-A device that closes the connection at its limit, without a status, gets no claim, because a rebooting camera behind a proxy looks the same.
+A device that closes the connection at its limit, without a status, gets a claim only if `max_sessions` is declared, because a rebooting camera behind a proxy looks the same.
+
+### Within one camera
+
+Three schedules used to close a session for a refused one, unless that session had once run beside the other stream. This history was an inference of the limit, and was wrong both ways: after a reboot a broken stream
+looked like a limit (`one-stream-refused`), and after another client had taken a session a limit looked like a broken stream (`substream-takes-last-session`). The probe of the claims now decides here too, and both known issues' tests pass.
+
+| option for `max_sessions` | verdict |
+| --- | --- |
+| Only the declaration, without a probe | Rejected on paper. By default, a camera with one session would stay unrecorded whenever its substream connected first. |
+| A limit for each camera | It adds nothing to removing `sub_url` or the priority. Recorders limit all channels together. |
+| Every node reports its demand by rank, and all dial by the sums | Rejected by arithmetic: 6,000 declared cameras would be in every heartbeat. |
+| **A limit for the device, against the sessions that a node knows** | Chosen: its own streams, and those of a standby's owner. That is exact for a single camera. Between the nodes of a recorder, claims correct the rest. |
+
+A camera that is at the limit of one stream while it refuses the other for another reason still causes four yields in the first hour.
 
 ## Logins
 
 The gate is where the credentials are sent, after the challenge. At the dial it would make a proxy's cameras wait for each unreachable one in turn.
 Credentials that a running session uses are not gated: a rejection then concerns one channel. With 16 channels and a wrong password, the first minute has at most 6 failed logins
-on 1 or 3 nodes, where each of the 32 streams had 5. Each node's first login precedes any exchange, so 16 nodes make 16, which can still lock a device.
+on 1 or 3 nodes, where each of the 32 streams had 5.
+
+Each node's first login used to precede any exchange, so 16 nodes made 16. Credentials that were just entered now wait for a turn, which costs 0.7 s and one more exchange. A successor and a reconnecting stream do not wait,
+since that would lengthen a gap, so a password that is changed on the device still fails once on each node. The counts are keyed by a digest of the credentials, so one wrong password behind a proxy delays no other.
+Of 150 simulated runs each, with 3 and 16 nodes and 0.5 s for an exchange:
+
+| who goes next | failed logins in a minute | until a correct password connects |
+| --- | --- | --- |
+| A random delay, in a window that grows with the nodes | 4 to 7 | 1 to 7 s |
+| **The node that lined up first,** which the leader's reply names | 5 | under 2 s |
 
 ## Handshakes
 

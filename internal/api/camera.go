@@ -27,6 +27,7 @@ type CameraSpec struct {
 	IntraRefresh   *bool  `json:"intra_refresh,omitempty" doc:"True if the camera uses intra refresh without recovery points, and so sends no keyframes. Default false."`
 	ONVIFURL       string `json:"onvif_url,omitempty" doc:"The device's ONVIF service, or its address. main_url and sub_url are read from it if main_url is empty, or if only the device or the sensor changes."`
 	ONVIFSensor    int    `json:"onvif_sensor,omitempty" minimum:"0" maximum:"256" doc:"The number of the device's video source, from 1. Default 1."`
+	MaxSessions    int    `json:"max_sessions,omitempty" minimum:"0" maximum:"10000" doc:"How many RTSP sessions the device serves, for both streams of all its channels. Default: unknown."`
 }
 
 // Zone is a polygon of [x, y] points in 0..1.

@@ -82,6 +82,9 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 	if camera.ONVIFURL != "" {
 		rows = append(rows, []any{"ONVIF", fmt.Sprintf("%s, sensor %d", camera.ONVIFURL, max(camera.ONVIFSensor, 1))})
 	}
+	if camera.MaxSessions != 0 {
+		rows = append(rows, []any{"Max sessions", camera.MaxSessions})
+	}
 	if camera.CredentialsPending {
 		rows = append(rows, []any{
 			"Credentials", "pending: the camera has not accepted them, so the previous ones are in use",

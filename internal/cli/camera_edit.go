@@ -34,6 +34,7 @@ type cameraAddCommand struct {
 	DetectionFlags
 	TLSFingerprint *string `name:"tls-fingerprint" placeholder:"HEX" help:"SHA-256 of an rtsps camera's self-signed certificate."`
 	IntraRefresh   *bool   `negatable:"" help:"The camera uses intra refresh without recovery points, and so sends no keyframes."`
+	MaxSessions    *int    `placeholder:"COUNT" help:"How many RTSP sessions the device serves, for all of its channels. 0 is unknown."`
 }
 
 func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
@@ -77,6 +78,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	setIfGiven(&spec.BitrateMbps, c.BitrateMbps)
 	spec.Retention = c.Retention
 	spec.Confirm = c.Confirm
+	setIfGiven(&spec.MaxSessions, c.MaxSessions)
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)
 	setIfGiven(&spec.TLSFingerprint, c.TLSFingerprint)

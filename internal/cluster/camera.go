@@ -87,6 +87,8 @@ type CameraSpec struct {
 	// Zero is the first.
 	ONVIFURL    string `cbor:"ONVIFURL,omitempty" since:"3" api:"onvif_url"`
 	ONVIFSensor int    `cbor:"ONVIFSensor,omitempty" since:"3" api:"onvif_sensor"`
+	// MaxSessions is the number of RTSP sessions that the device at MainURL serves for all of its channels, or zero if unknown.
+	MaxSessions int `cbor:"MaxSessions,omitempty" since:"3" api:"max_sessions"`
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.

@@ -43,10 +43,26 @@ type DeviceContentions map[string]DeviceContention
 type DeviceContention struct {
 	// ClaimCount main streams of owners are refused for a session limit, and ask other sessions to yield.
 	ClaimCount int `cbor:"1,keyasint,omitempty"`
-	// RejectedLoginCount is the number of credentials that are rejected and will be tried again.
+	// RejectedLoginCount and AcceptedLoginCount are results of credentials that were not known to work. Such an entry has
+	// a key for those credentials, and its WaitingNodeCount nodes take turns to try them.
 	RejectedLoginCount int `cbor:"2,keyasint,omitempty"`
+	AcceptedLoginCount int `cbor:"4,keyasint,omitempty"`
+	// FirstTicket is the lowest among those nodes, each of which reports its own. That node has the next turn.
+	FirstTicket int64 `cbor:"5,keyasint,omitempty"`
 	// WaitingNodeCount nodes have a handshake that the device has begun to answer and is slow to finish.
 	WaitingNodeCount int `cbor:"3,keyasint,omitempty"`
+}
+
+// Add returns the contention of the nodes of c and other together.
+func (c DeviceContention) Add(other DeviceContention) DeviceContention {
+	c.ClaimCount += other.ClaimCount
+	c.RejectedLoginCount += other.RejectedLoginCount
+	c.AcceptedLoginCount += other.AcceptedLoginCount
+	c.WaitingNodeCount += other.WaitingNodeCount
+	if c.FirstTicket == 0 || other.FirstTicket != 0 && other.FirstTicket < c.FirstTicket {
+		c.FirstTicket = other.FirstTicket
+	}
+	return c
 }
 
 // MaxTimelyDelay is the ReceiveDelay up to which a session is timely.

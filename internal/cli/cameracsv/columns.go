@@ -72,6 +72,7 @@ var columns = []column{
 	{name: "ignore_regions", parse: parseIgnoreRegions, format: func(c *fields) string { return formatList(c.IgnoreRegions) }},
 	newTextColumn(onvifURLColumn, func(c *fields) *string { return &c.ONVIFURL }, "onvif", "onvifaddress"),
 	newNumberColumn("onvif_sensor", 0, 256, func(c *fields) *int { return &c.ONVIFSensor }),
+	newNumberColumn("max_sessions", 0, 10_000, func(c *fields) *int { return &c.MaxSessions }),
 }
 
 var (

@@ -19,7 +19,7 @@ type credentials struct{ username, password string }
 type dialer struct {
 	*services
 	assignment  *assignment
-	arbiter     *sessionArbiter
+	ranks       *sessionRanks
 	credentials atomic.Pointer[credentials] // for new sessions
 	cameraClock mediaclock.CameraClock      // shared by the sessions of both streams
 }
@@ -39,29 +39,36 @@ func (d *dialer) useConfiguredCredentials() {
 	d.credentials.Store(&configured)
 }
 
-// openDeviceStream registers a client with its device, and gives options that device's budget.
-func (d *dialer) openDeviceStream(options *rtsp.Options, getRank func() device.Rank) *device.Stream {
+// openDeviceStream registers a client with its device, and gives options that device's budget. ranks has the callbacks
+// that order the stream's sessions.
+func (d *dialer) openDeviceStream(options *rtsp.Options, ranks device.StreamOptions) *device.Stream {
 	source := streamSource{url: options.URL, tlsFingerprint: options.TLSFingerprint}
-	stream := d.devices.OpenStream(device.StreamOptions{
-		Address: rtsp.GetDeviceAddress(source.url), Camera: d.assignment.id, GetRank: getRank,
-		IsAtSessionLimit: func(ctx context.Context, budget rtsp.Budget) bool {
-			probe := d.buildClientOptions(streamSource{source.url, source.tlsFingerprint, *d.credentials.Load()})
-			probe.Budget = budget
-			return rtsp.IsAtSessionLimit(ctx, probe)
-		},
-	})
+	ranks.Address, ranks.Camera, ranks.Channel = rtsp.GetDeviceAddress(source.url), d.assignment.id, &d.ranks.channel
+	ranks.ProbeSession = func(ctx context.Context, budget rtsp.Budget) error {
+		probe := d.buildClientOptions(streamSource{source.url, source.tlsFingerprint, *d.credentials.Load()})
+		probe.Budget = budget
+		return rtsp.ProbeSession(ctx, probe)
+	}
+	stream := d.devices.OpenStream(ranks)
 	options.Budget = stream
 	return stream
 }
 
+// isNewlyAdmitted is false for a successor, which must not wait for a turn to log in.
+func (d *dialer) isNewlyAdmitted() bool {
+	camera := d.assignment.getCamera()
+	return camera.LastMove.From == "" && !d.assignment.isCandidate() && d.env.Clock.Now().Sub(camera.AdmittedAt) < handoverTimeout
+}
+
 // dialCamera connects with the credentials in use, and with the pending ones if the camera rejects those.
 func (d *dialer) dialCamera(ctx context.Context, client *rtsp.Client, stream *device.Stream) (*rtsp.Session, error) {
-	d.arbiter.waitForYieldEnd(ctx)
-	stream.WaitForClaims(ctx)
-	for {
+	if err := stream.WaitForSession(ctx); err != nil {
+		return nil, err
+	}
+	for areNew := d.isNewlyAdmitted(); ; areNew = true {
 		inUse := d.credentials.Load()
 		client.SetCredentials(inUse.username, inUse.password)
-		stream.SetCredentials(inUse.username, inUse.password)
+		stream.SetCredentials(inUse.username, inUse.password, areNew)
 		session, err := client.Dial(ctx)
 		if err == nil || rtsp.GetCause(err) != cluster.CauseAuthenticationFailed || *inUse == d.getConfiguredCredentials() {
 			return session, err
@@ -74,9 +81,9 @@ func (d *dialer) dialCamera(ctx context.Context, client *rtsp.Client, stream *de
 // video, and the client backs off after a rejection.
 func (d *dialer) verifyCredentials(ctx context.Context, source streamSource) {
 	options := d.buildClientOptions(source)
-	stream := d.openDeviceStream(&options, func() device.Rank { return device.RankRequired })
+	stream := d.openDeviceStream(&options, device.StreamOptions{GetRank: func() device.Rank { return device.RankRequired }})
 	defer stream.Close()
-	stream.SetCredentials(options.Username, options.Password)
+	stream.SetCredentials(options.Username, options.Password, d.hasPendingCredentials() || d.isNewlyAdmitted())
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	for d.hasPendingCredentials() {

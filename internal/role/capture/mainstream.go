@@ -30,7 +30,7 @@ type mainStream struct {
 	follower   *follower
 	observer   *gapObserver
 	dialer     *dialer
-	arbiter    *sessionArbiter
+	ranks      *sessionRanks
 	contract   *rateContract
 	feed       livefeed.Feed
 	source     mainSource
@@ -54,7 +54,9 @@ func (m *mainStream) run(ctx context.Context, source streamSource) {
 	options.CameraClock, options.IsWatched, options.IsRecording = &m.dialer.cameraClock, m.feed.HasViewers, true
 	options.GetRefreshMode, options.OnCorruption = m.assignment.getRefreshMode, m.recordCorruption
 	options.CanMarkFrames = func() bool { return m.control.HasClusterVersion(cluster.FormatVersion3) }
-	stream := m.dialer.openDeviceStream(&options, m.arbiter.getMainStreamRank)
+	stream := m.dialer.openDeviceStream(&options, device.StreamOptions{
+		GetRank: m.ranks.getMainStreamRank, GetDeclaredLimit: m.ranks.getMainStreamLimit, GetConflict: m.ranks.getMainStreamConflict,
+	})
 	defer stream.Close()
 	m.source = mainSource{client: rtsp.NewClient(options), stream: stream}
 	defer m.source.client.Close()
@@ -80,7 +82,7 @@ func (m *mainStream) runAttempt(ctx context.Context) (isReleaseImminent bool) {
 		return false
 	}
 	m.source.stream.EndAttempt(err)
-	if errors.Is(err, errMainStreamYielded) || errors.Is(err, device.ErrYielded) {
+	if device.IsYield(err) {
 		m.recordLoss(cluster.Gap{Cause: cluster.CauseDiscontinuity, Message: err.Error()})
 		return false
 	}
@@ -110,7 +112,7 @@ func (m *mainStream) recordFailure(err error, isResuming bool) (isReleaseImminen
 		return isAfterMove
 	}
 	if isRefused && rtsp.MayBeSessionLimit(err) && now.Sub(m.source.refusedSince) >= stallThreshold {
-		m.arbiter.setMainStreamRefused(true)
+		m.ranks.isMainStreamRefused.Store(true)
 	}
 	m.recordLoss(cluster.Gap{Cause: rtsp.GetCause(err), Message: fmt.Sprint(err)})
 	if m.assignment.isOwner() && !rtsp.IsSessionLimit(err) { // A failed owner's session can outlast it.
@@ -152,15 +154,12 @@ func (m *mainStream) runSession(ctx context.Context) error {
 	}
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		m.gate.waitIfOverdue()
-		if m.arbiter.shouldYieldMainStream() {
-			return errMainStreamYielded
-		}
 		if err := m.source.stream.ObserveFrame(); err != nil {
 			return err
 		}
 		if sessionClock := m.source.client.GetSessionClock(); sessionClock != m.source.sessionClock {
 			m.reception.state.update(func(state *receptionState) { state.isRefused = false })
-			m.arbiter.setMainStreamRefused(false)
+			m.ranks.isMainStreamRefused.Store(false)
 			m.source.sessionClock, m.source.session = sessionClock, &rtspSession{}
 		}
 		if lossBefore != "" {
@@ -190,7 +189,6 @@ func newReceivedFrame(frame media.Frame, sessionClock *mediaclock.Session, sessi
 func (m *mainStream) receiveFrame(ctx context.Context, frame receivedFrame, lossBefore cluster.GapCause) error {
 	now := m.env.Clock.Now()
 	m.reception.state.update(func(state *receptionState) { state.lastArrival, state.frameInterval = now, frame.usualInterval })
-	m.arbiter.observeMainSession(frame.session)
 	if m.contract.shouldDropFrame(frame.Frame, m.isDiskSpaceShort.Load()) {
 		// Backpressure may have opened the gap already, and left the run for the next frame to continue.
 		if videoEnd := m.reception.segmenter.endRun(); m.reception.isStreaming() {

@@ -31,8 +31,6 @@ type testNode struct {
 	hasCrashed     atomic.Bool
 	receivedFrames sync.Map // by index
 
-	isSubstreamRefused atomic.Bool // the modeled camera has no substream
-
 	stopProcess context.CancelFunc
 	stopSession func() // nil without a session
 }
@@ -90,7 +88,6 @@ func (n *testNode) getModeledStatus(ctx context.Context, request captureapi.Stat
 	statuses, err := n.getCameraStatus(ctx, request)
 	for index := range statuses {
 		statuses[index].WaitsForUplink = statuses[index].WaitsForUplink || n.waitsForUplink.Load()
-		statuses[index].IsSubstreamRefused = n.isSubstreamRefused.Load()
 	}
 	return statuses, err
 }

@@ -27,7 +27,7 @@ type pipeline struct {
 	reception  *reception
 	follower   *follower
 	observer   *gapObserver
-	arbiter    *sessionArbiter
+	ranks      *sessionRanks
 	dialer     *dialer
 	// Each of these runs on a goroutine of its own.
 	main      *mainStream
@@ -55,16 +55,16 @@ func newPipeline(shared *services, camera cluster.Camera, b *backlog) *pipeline 
 		backlog: b, contract: &p.intake.contract,
 	}
 	p.observer.start(&camera)
-	p.arbiter = &sessionArbiter{
+	p.ranks = &sessionRanks{
 		services: shared, assignment: p.assignment, main: p.reception, sub: subReception, local: p.local, follower: p.follower,
 	}
-	p.dialer = &dialer{services: shared, assignment: p.assignment, arbiter: p.arbiter}
+	p.dialer = &dialer{services: shared, assignment: p.assignment, ranks: p.ranks}
 	p.main = &mainStream{
 		services: shared, assignment: p.assignment, reception: p.reception, local: p.local, follower: p.follower,
-		observer: p.observer, dialer: p.dialer, arbiter: p.arbiter, contract: &p.intake.contract,
+		observer: p.observer, dialer: p.dialer, ranks: p.ranks, contract: &p.intake.contract,
 		feed: livefeed.Feed{MinRetainedGOP: minRetainedMainGOP},
 	}
-	p.sub = &substream{services: shared, reception: subReception, dialer: p.dialer, arbiter: p.arbiter, mainFeed: &p.main.feed}
+	p.sub = &substream{services: shared, reception: subReception, dialer: p.dialer, ranks: p.ranks, mainFeed: &p.main.feed}
 	p.ownership = &ownership{
 		services: shared, assignment: p.assignment, local: p.local, follower: p.follower, reception: p.reception,
 		substream: subReception, observer: p.observer, backlog: b,

@@ -5,23 +5,21 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/device"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // refusingProxy forwards one stream until refuseSessions, and then closes every connection.
 type refusingProxy struct {
-	refusedCount atomic.Int64
-	refusal      chan struct{}
-	once         sync.Once
+	refusal chan struct{}
+	once    sync.Once
 }
 
 func (r *refusingProxy) refuseSessions() { r.once.Do(func() { close(r.refusal) }) }
@@ -29,7 +27,6 @@ func (r *refusingProxy) refuseSessions() { r.once.Do(func() { close(r.refusal) }
 func (r *refusingProxy) forwardConnection(client, camera net.Conn) {
 	select {
 	case <-r.refusal:
-		r.refusedCount.Add(1)
 		_, _ = client.Read(make([]byte, 4096))
 		return
 	default:
@@ -37,13 +34,6 @@ func (r *refusingProxy) forwardConnection(client, camera net.Conn) {
 	go func() { _, _ = io.Copy(client, camera) }()
 	go func() { _, _ = io.Copy(camera, client) }()
 	<-r.refusal
-}
-
-// waitPastFirstYield waits for twice as many refusals of each of nodeCount nodes as precede the first yield.
-func (r *refusingProxy) waitPastFirstYield(t *testing.T, nodeCount int64) {
-	waitUntil(t, "the refusal has lasted", func() bool {
-		return r.refusedCount.Load() > 2*nodeCount*int64((stallThreshold+yieldDuration)/redialInterval)
-	})
 }
 
 // startClusterWithRefusingProxy puts the proxy before the main stream or the substream of a camera without a session limit.
@@ -63,58 +53,66 @@ func startClusterWithRefusingProxy(t *testing.T, priority cluster.Priority, isMa
 	return c, proxy
 }
 
-func (y *substreamYield) hasYielded() bool { return y.getRemainingTime() > -time.Hour }
-
-func TestOwnerKeepsTheSubstreamOfACameraThatHasServedBothStreams(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
-		c.assignCamera("capture-0", "")
-		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the owner has both streams", owner.arbiter.hasHadBothStreams.Load)
-		proxy.refuseSessions()
-		proxy.waitPastFirstYield(t, 1)
-		require.False(t, owner.arbiter.ownerYield.hasYielded())
-	})
-}
-
-func TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStreamFromTheStart(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
-		proxy.refuseSessions()
-		c.assignCamera("capture-0", "")
-		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the owner has yielded, or has been refused for 20 s", func() bool {
-			return owner.arbiter.ownerYield.hasYielded() || proxy.refusedCount.Load() > int64(20*time.Second/redialInterval)
+func TestOwnerKeepsTheSubstreamOfACameraThatRefusesItsMainStream(t *testing.T) {
+	for _, isRefusedFromStart := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityNormal, true)
+			if isRefusedFromStart {
+				proxy.refuseSessions()
+			}
+			c.assignCamera("capture-0", "")
+			owner := c.startRTSPPipeline("capture-0")
+			time.Sleep(2 * time.Second)
+			require.Equal(t, !isRefusedFromStart, owner.hasBothStreams())
+			sessionStart := owner.sub.reception.getState().sessionStart
+			proxy.refuseSessions()
+			time.Sleep(yieldTestDuration)
+			require.True(t, owner.ranks.isMainStreamRefused.Load())
+			require.NoError(t, owner.sub.reception.getFailure())
+			require.Equal(t, sessionStart, owner.sub.reception.getState().sessionStart)
 		})
-		knownbug.ExpectFailure(t, "one-stream-refused", func(t knownbug.T) { require.False(t, owner.arbiter.ownerYield.hasYielded()) })
-	})
+	}
 }
 
-func TestStandbyKeepsTheMainStreamOfACameraThatHasServedThreeSessions(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
-		c.assignCamera("capture-0", "capture-1")
-		c.startRTSPPipeline("capture-0")
-		standby := c.startRTSPPipeline("capture-1")
-		waitUntil(t, "the camera serves three sessions", standby.arbiter.hasHadThirdSession.Load)
-		proxy.refuseSessions()
-		proxy.waitPastFirstYield(t, 2)
-		require.False(t, standby.arbiter.mainStreamYield.hasYielded())
-	})
+func TestStandbyKeepsTheMainStreamOfACameraThatRefusesItsSubstream(t *testing.T) {
+	for _, isRefusedFromStart := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
+			if isRefusedFromStart {
+				proxy.refuseSessions()
+			}
+			c.assignCamera("capture-0", "capture-1")
+			c.startRTSPPipeline("capture-0")
+			standby := c.startRTSPPipeline("capture-1")
+			waitUntil(t, "the standby has video", standby.reception.isStreaming)
+			streamingSince := standby.reception.getStreamingSince()
+			time.Sleep(5 * time.Second)
+			require.Equal(t, !isRefusedFromStart, standby.hasBothStreams())
+			proxy.refuseSessions()
+			time.Sleep(yieldTestDuration)
+			require.Equal(t, device.Conflict{Exists: true, MayYield: true}, standby.ranks.getMainStreamConflict())
+			require.Equal(t, streamingSince, standby.reception.getStreamingSince())
+		})
+	}
 }
 
 func TestStandbyThatYieldsItsMainStreamIsNotReportedLate(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		c, proxy := startClusterWithRefusingProxy(t, cluster.PriorityCritical, false)
 		proxy.refuseSessions()
+		c.updateCamera(func(camera *cluster.Camera) {
+			camera.Spec.MainURL = (&sessionLimiter{}).startProxy(t, "main", camera.Spec.MainURL)
+		})
 		c.assignCamera("capture-0", "capture-1")
 		c.startRTSPPipeline("capture-0")
 		standby := c.startRTSPPipeline("capture-1")
+		waitUntil(t, "the standby has video", standby.reception.isStreaming)
+		stream := standby.reception.getState().stream
 		waitUntil(t, "the standby has yielded", func() bool {
-			return standby.arbiter.mainStreamYield.hasYielded() && standby.reception.getReceiveDelay(c.clock.Now()) > 2*cluster.MaxTimelyDelay
+			return stream.HasYieldedWithin(time.Hour) && standby.reception.getReceiveDelay(c.clock.Now()) > 2*cluster.MaxTimelyDelay
 		})
-		require.Positive(t, standby.arbiter.mainStreamYield.getRemainingTime())
+		require.True(t, stream.HasYieldedWithin(0))
 		require.Zero(t, standby.getSessionReport(c.clock.Now()).ReceiveDelay)
-		waitUntil(t, "the standby has video again", func() bool { return standby.reception.getStreamingSince() != 0 })
+		waitUntil(t, "the standby has video again", standby.reception.isStreaming)
 	})
 }

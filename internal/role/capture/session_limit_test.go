@@ -26,15 +26,23 @@ import (
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/eventlogtest"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 	"github.com/faircam/faircam/internal/videolog"
 )
+
+// yieldTestDuration covers the first yield of a refusal several times.
+const yieldTestDuration = 20 * time.Second
+
+func (p *pipeline) hasBothStreams() bool {
+	sub := p.sub.reception.getState()
+	return p.reception.isStreaming() && sub.lane != nil && sub.lane.HasKeyframe() && sub.err == nil
+}
 
 // sessionLimiter answers a camera's third session, over both streams, with 453.
 type sessionLimiter struct {
 	mutex        sync.Mutex
 	sessionCount int
+	refusedCount int
 	// firstStream, unless empty, is the only stream that gets sessions. It decides the race, and is cleared at the limit.
 	firstStream string
 	// clients has the connection of each stream's latest session.
@@ -45,6 +53,7 @@ func (l *sessionLimiter) acquireSession(stream string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.sessionCount >= 2 || l.firstStream != "" && l.firstStream != stream {
+		l.refusedCount++
 		return false
 	}
 	if l.sessionCount++; l.sessionCount == 2 {
@@ -204,16 +213,14 @@ func TestOwnerYieldsToItsMainStreamAfterAnotherClientHasTakenASession(t *testing
 		c := limiter.startCluster(t, cluster.PriorityNormal)
 		c.assignCamera("capture-0", "")
 		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the camera has served both streams", owner.arbiter.hasHadBothStreams.Load)
+		waitUntil(t, "the camera has served both streams", owner.hasBothStreams)
 		limiter.mutex.Lock()
 		limiter.sessionCount++
 		limiter.mutex.Unlock()
 		mainClient, _ := limiter.clients.Load("main")
 		require.NoError(t, mainClient.(net.Conn).Close())
 		waitUntil(t, "the main stream has ended", func() bool { return owner.reception.getStreamingSince() == 0 })
-		knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
-			require.Eventually(t, func() bool { return owner.reception.getStreamingSince() != 0 }, 8*time.Second, tickInterval)
-		})
+		require.Eventually(t, func() bool { return owner.reception.getStreamingSince() != 0 }, 8*time.Second, tickInterval)
 	})
 }
 
@@ -223,10 +230,10 @@ func TestStandbyYieldsToTheOwnersSubstreamAfterOtherClientsHaveTakenSessions(t *
 		c := limiter.startCluster(t, cluster.PriorityCritical)
 		c.assignCamera("capture-0", "capture-1")
 		owner := c.startRTSPPipeline("capture-0")
-		waitUntil(t, "the owner has both streams", owner.arbiter.hasHadBothStreams.Load)
+		waitUntil(t, "the owner has both streams", owner.hasBothStreams)
 		ownerClient, _ := limiter.clients.Load("sub")
 		standby := c.startRTSPPipeline("capture-1")
-		waitUntil(t, "the standby has both streams", standby.arbiter.hasHadThirdSession.Load)
+		waitUntil(t, "the standby has both streams", standby.hasBothStreams)
 		standbyClient, _ := limiter.clients.Load("sub")
 		limiter.mutex.Lock()
 		limiter.sessionCount += 2
@@ -234,22 +241,44 @@ func TestStandbyYieldsToTheOwnersSubstreamAfterOtherClientsHaveTakenSessions(t *
 		require.NoError(t, ownerClient.(net.Conn).Close())
 		require.NoError(t, standbyClient.(net.Conn).Close())
 		time.Sleep(yieldTestDuration)
-		knownbug.ExpectFailure(t, "substream-takes-last-session", func(t knownbug.T) {
-			require.NoError(t, owner.sub.reception.getFailure())
-		})
+		require.NoError(t, owner.sub.reception.getFailure())
 	})
+}
+
+func TestDeclaredLimitKeepsSessionsThatCannotFitFromDialing(t *testing.T) {
+	for maxSessions, expectedStreamCounts := range map[int][2]int{1: {1, 0}, 2: {2, 0}, 3: {2, 1}, 4: {2, 2}} {
+		clocktest.Run(t, func(t *testing.T) {
+			limiter := &sessionLimiter{sessionCount: 2 - maxSessions}
+			c := limiter.startCluster(t, cluster.PriorityCritical)
+			c.updateCamera(func(camera *cluster.Camera) { camera.Spec.MaxSessions = maxSessions })
+			c.assignCamera("capture-0", "capture-1")
+			standby := c.startRTSPPipeline("capture-1")
+			time.Sleep(time.Second)
+			owner := c.startRTSPPipeline("capture-0")
+			time.Sleep(10 * time.Second)
+			for index, p := range []*pipeline{owner, standby} {
+				require.Equal(t, expectedStreamCounts[index] > 0, p.reception.isStreaming(), maxSessions)
+				require.Equal(t, expectedStreamCounts[index] > 1, p.hasBothStreams(), maxSessions)
+			}
+			require.Less(t, standby.getSessionReport(c.clock.Now()).ReceiveDelay, cluster.MaxTimelyDelay)
+			require.Equal(t, maxSessions <= 2, len(owner.getStatus(c.clock.Now(), false).Warnings) > 0, maxSessions)
+			limiter.mutex.Lock()
+			defer limiter.mutex.Unlock()
+			require.Zero(t, limiter.refusedCount, maxSessions)
+		})
+	}
 }
 
 func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
 	p := newIdlePipeline(nodetest.NewEnv(t, "standby", cluster.RoleCapture), cluster.Camera{Owner: "owner", Standby: "standby"})
 	p.sub.reception.setError(io.EOF)
 	p.reception.state.update(func(state *receptionState) { state.isRefused, state.hasReachedCamera = true, true })
-	p.arbiter.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true})
-	require.True(t, p.arbiter.shouldPostponeSubstream())
-	p.arbiter.observeOwnerSubstream("owner", cluster.CameraStatus{IsRefusedByCamera: true, IsSubstreamRefused: true})
-	require.False(t, p.arbiter.shouldPostponeSubstream(), "the standby's analysis would be the only one")
-	p.arbiter.observeOwnerSubstream("owner", cluster.CameraStatus{})
-	require.False(t, p.arbiter.shouldPostponeSubstream())
+	p.ranks.observeWriter("owner", cluster.CameraStatus{IsRefusedByCamera: true})
+	require.True(t, p.ranks.shouldPostponeSubstream())
+	p.ranks.observeWriter("owner", cluster.CameraStatus{IsRefusedByCamera: true, IsSubstreamRefused: true})
+	require.False(t, p.ranks.shouldPostponeSubstream(), "the standby's analysis would be the only one")
+	p.ranks.observeWriter("owner", cluster.CameraStatus{})
+	require.False(t, p.ranks.shouldPostponeSubstream())
 }
 
 func TestOnlyARefusalThatAnotherSessionExplainsIsReportedAsASessionLimit(t *testing.T) {

@@ -43,7 +43,7 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 		(camera.Standby != "" || camera.Spec.SubURL != "" && p.sub.reception.getFailure() == nil)
 	session.IsSilent = p.observer.gaps.getState().Cause == cluster.CauseCameraStalled ||
 		session.IsConnected && !progress.HasFrames()
-	if p.arbiter.isMainStreamYielded(session) {
+	if p.ranks.isMainStreamYielded(session) {
 		session.ReceiveDelay = 0 // Control would replace this standby with one that starts the schedule again.
 	}
 	session.IsBackpressured = !p.backlog.hasCredit() || now.Sub(received.lastBackpressure) < stallThreshold

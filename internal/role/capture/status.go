@@ -141,6 +141,10 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		status.Warnings = append(status.Warnings, "the camera sends no keyframe, so its video is unverified: set "+
 			"intra_refresh to true if it uses intra refresh, and otherwise to false")
 	}
+	if spec := &p.assignment.getCamera().Spec; spec.Priority == cluster.PriorityCritical && spec.MaxSessions > 0 &&
+		spec.MaxSessions <= countOwnerSessions(spec) {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("max_sessions is %d, so its standby has no video", spec.MaxSessions))
+	}
 	status.MeasuredMbps, _ = p.intake.contract.getState()
 	switch since := received.streamingSince; {
 	case gap.Cause != "":

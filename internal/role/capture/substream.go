@@ -1,7 +1,6 @@
 package capture
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -52,7 +51,7 @@ type substream struct {
 	*services
 	reception *substreamReception
 	dialer    *dialer
-	arbiter   *sessionArbiter
+	ranks     *sessionRanks
 	mainFeed  *livefeed.Feed
 	feed      livefeed.Feed
 }
@@ -66,15 +65,16 @@ func (s *substream) run(ctx context.Context, source streamSource) {
 	options.SamplingInterval, options.GetSamplingPhase = 200*time.Millisecond, lane.GetSamplingPhase
 	options.CameraClock, options.IsWatched = &s.dialer.cameraClock, s.feed.HasViewers
 	options.OnDiscard, options.GetRefreshMode = lane.CountDiscardedFrame, s.dialer.assignment.getRefreshMode
-	stream := s.dialer.openDeviceStream(&options, s.arbiter.getSubstreamRank)
+	stream := s.dialer.openDeviceStream(&options, device.StreamOptions{
+		GetRank: s.ranks.getSubstreamRank, GetDeclaredLimit: s.ranks.getSubstreamLimit, GetConflict: s.ranks.getSubstreamConflict,
+	})
 	defer stream.Close()
 	client := rtsp.NewClient(options)
 	defer client.Close()
 	s.reception.state.update(func(state *substreamState) { state.client = client })
-	s.arbiter.resetConcurrentSessions()
 	var repeats repeatFilter
 	repeatAttempts(ctx, func() {
-		if !s.arbiter.shouldPostponeSubstream() {
+		if !s.ranks.shouldPostponeSubstream() {
 			err := s.runSession(ctx, client, stream, lane, &repeats)
 			stream.EndAttempt(err)
 			s.reception.setError(err)
@@ -90,13 +90,10 @@ func (s *substream) runSession(ctx context.Context, client *rtsp.Client, stream 
 	}
 	sessionStart := s.env.Clock.Now()
 	s.reception.state.update(func(state *substreamState) { state.sessionStart = sessionStart })
-	var firstArrival clock.Time
 	return session.Run(ctx, func(frame media.Frame, lossBefore cluster.GapCause) error {
 		s.gate.waitIfOverdue()
 		s.reception.setError(nil)
-		firstArrival = cmp.Or(firstArrival, s.env.Clock.Now())
-		s.arbiter.observeConcurrentSessions(firstArrival)
-		if err := cmp.Or(s.arbiter.checkSubstreamYield(), stream.ObserveFrame()); err != nil {
+		if err := stream.ObserveFrame(); err != nil {
 			return err
 		}
 		if repeats.acceptFrame(frame, s.env.Clock.Now()) {

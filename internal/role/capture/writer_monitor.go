@@ -56,13 +56,13 @@ func (m *writerMonitor) pollWriter(name string, pipelines map[string]*pipeline) 
 	for _, status := range statuses {
 		if p := pipelines[status.Camera]; p != nil {
 			p.follower.followWriter(name, newWriterProgress(status))
-			p.arbiter.observeOwnerSubstream(name, status)
+			p.ranks.observeWriter(name, status)
 			p.follower.observeWriterGap(status, m.env.Clock.Now())
 			delete(pipelines, status.Camera)
 		}
 	}
 	for _, p := range pipelines {
-		p.arbiter.clearOwnerRefusal()
+		p.ranks.observeWriter(name, cluster.CameraStatus{})
 		p.follower.recordMissingStatus(name, err)
 	}
 }

@@ -27,11 +27,7 @@ func (m *monitor) updateDeviceTotals() {
 
 func (t deviceTotals) addReport(report cluster.DeviceContentions) {
 	for address, added := range report {
-		total := t.all[address]
-		total.ClaimCount += added.ClaimCount
-		total.RejectedLoginCount += added.RejectedLoginCount
-		total.WaitingNodeCount += added.WaitingNodeCount
-		t.all[address] = total
+		t.all[address] = t.all[address].Add(added)
 	}
 }
 

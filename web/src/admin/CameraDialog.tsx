@@ -27,10 +27,12 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
   const [id, setId] = useState(camera?.id ?? '');
   const [fields, setFields] = useState<CameraSpec>(camera ?? DEFAULT_SPEC);
   const [bitrate, setBitrate] = useState(String(fields.bitrate_mbps));
+  const [maxSessions, setMaxSessions] = useState(String(fields.max_sessions ?? ''));
   const [detectionDraft, setDetectionDraft] = useState(() => createDetectionDraft(fields.detection));
   const spec = {
     ...fields,
     bitrate_mbps: Number(bitrate),
+    max_sessions: Number(maxSessions) || undefined,
     password: fields.password || undefined,
     onvif_sensor: fields.onvif_url ? fields.onvif_sensor : undefined,
   };
@@ -116,6 +118,14 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         placeholder="The cluster's retention"
         hint="Such as 90d or 36h. Before anything is deleted, you are asked."
         {...bindText('retention')}
+      />
+      <TextField
+        label="Session limit"
+        type="number"
+        placeholder="Unknown"
+        hint="How many RTSP sessions the device serves, for all of its channels."
+        value={maxSessions}
+        onChange={setMaxSessions}
       />
       <DetectionFields draft={detectionDraft} onChange={setDetectionDraft} />
       <Probe key={JSON.stringify(connection)} sendProbe={() => probeSpec(connection, camera?.id)} />

@@ -1,8 +1,10 @@
 // Package device shares a recorder or an encoder among the streams of its channels. A device is the host and port of
 // their URLs. It has three budgets:
 //
-//   - Sessions (sessions.go). An owner's main stream gets one before any substream or standby of another channel.
-//   - Logins (logins.go). Credentials that are not known to work are tried by one stream at a time, with one backoff.
+//   - Sessions (sessions.go). An owner's main stream gets one before any substream or standby of another channel. A camera's own
+//     sessions yield to each other likewise, and a declared limit keeps those from dialing that cannot fit (channel.go).
+//   - Logins (logins.go). Credentials that are not known to work are tried by one stream at a time, with one backoff for all
+//     nodes (login_turns.go).
 //   - Handshakes (handshakes.go). A stream waits for a handshake that the device has begun, with few further attempts.
 //
 // No budget delays a stream of a device that answers in time, accepts the stream's credentials and has a free session,
@@ -39,10 +41,13 @@ type device struct {
 // StreamOptions describes one client of a device.
 type StreamOptions struct {
 	Address, Camera string
-	// GetRank must not block, or call the Registry.
-	GetRank func() Rank
-	// IsAtSessionLimit asks the device for a second session of this stream.
-	IsAtSessionLimit func(context.Context, rtsp.Budget) bool
+	// These must not block, or call the Registry. Only GetRank is required, and GetConflict needs Channel.
+	GetRank          func() Rank
+	GetDeclaredLimit func() DeclaredLimit
+	GetConflict      func() Conflict
+	Channel          *Channel
+	// ProbeSession asks the device for a second session of this stream, and returns the error if it gets none.
+	ProbeSession func(context.Context, rtsp.Budget) error
 }
 
 // Stream is a client's share of its device. It implements rtsp.Budget.
@@ -56,10 +61,13 @@ type Stream struct {
 	login       *loginGate // nil before SetCredentials
 	wasRejected bool       // at its latest login
 	claim       claimSchedule
-	// waitedAt is when the stream last waited for a handshake that the device works on.
-	waitedAt time.Time
+	conflict    conflictState
+	// waitedAt is when the stream last waited for a handshake that the device works on, and turnAwaitedAt for a first login.
+	waitedAt, turnAwaitedAt time.Time
 	// lacksSession is true if the latest attempt was refused for a session limit, or yielded.
 	lacksSession bool
+	// needsSession is false while the stream fails for another reason.
+	needsSession bool
 
 	// probes ends with ctx, when the stream is closed.
 	probes sync.WaitGroup
@@ -77,7 +85,7 @@ func (r *Registry) OpenStream(options StreamOptions) *Stream {
 	if r.devices[options.Address] == nil {
 		r.devices[options.Address] = &device{streams: map[*Stream]struct{}{}, logins: map[credentials]*loginGate{}}
 	}
-	stream := &Stream{registry: r, device: r.devices[options.Address], options: options}
+	stream := &Stream{registry: r, device: r.devices[options.Address], options: options, needsSession: true}
 	stream.ctx, stream.cancel = context.WithCancel(context.Background())
 	stream.device.streams[stream] = struct{}{}
 	return stream
@@ -101,23 +109,27 @@ func (r *Registry) ExchangeContentions(totals cluster.DeviceContentions) (local 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	for address, d := range r.devices {
-		own, total := cluster.DeviceContention{
-			ClaimCount: d.updateClaimants(now), RejectedLoginCount: d.countRejectedLogins(),
-			WaitingNodeCount: d.handshakes.countWaitingNodes(now),
-		}, totals[address]
-		d.total = cluster.DeviceContention{
-			ClaimCount:         max(total.ClaimCount, own.ClaimCount),
-			RejectedLoginCount: max(total.RejectedLoginCount, own.RejectedLoginCount),
-			WaitingNodeCount:   max(total.WaitingNodeCount, own.WaitingNodeCount),
-		}
-		d.serveClaims(now)
+	addCounts := func(key string, own cluster.DeviceContention) {
 		if own == (cluster.DeviceContention{}) {
-			continue
+			return
 		} else if local == nil {
 			local = cluster.DeviceContentions{}
 		}
-		local[address] = own
+		local[key] = own
+	}
+	for address, d := range r.devices {
+		own, total := cluster.DeviceContention{
+			ClaimCount: d.updateClaimants(now), WaitingNodeCount: d.handshakes.countWaitingNodes(now),
+		}, totals[address]
+		d.total = cluster.DeviceContention{
+			ClaimCount:       max(total.ClaimCount, own.ClaimCount),
+			WaitingNodeCount: max(total.WaitingNodeCount, own.WaitingNodeCount),
+		}
+		d.serveClaims(now)
+		addCounts(address, own)
+		for _, gate := range d.logins {
+			addCounts(gate.turns.key, gate.exchangeCounts(totals[gate.turns.key], now))
+		}
 	}
 	return local
 }

@@ -72,6 +72,32 @@ func TestWrongPasswordOnAllChannelsFailsFewLogins(t *testing.T) {
 	})
 }
 
+func TestNodesTakeTurnsWithNewCredentials(t *testing.T) {
+	runWithNodeCounts(t, func(t *testing.T, nodeCount int) {
+		device := &recorder{hasNewCredentials: true, extraRelayTicks: 4}
+		device.start(t, nodeCount)
+		device.addChannels(16, 0, "main", RankRecording, "mistyped")
+		device.addChannels(16, 0, "sub", RankAnalysis, "mistyped")
+		time.Sleep(time.Minute)
+		device.runLocked(func() { assert.LessOrEqual(t, device.failedLoginCount, 6) })
+		device.addChannels(16, 0, "corrected", RankRecording, testPassword)
+		time.Sleep(2*exchangeDuration + 300*time.Millisecond)
+		assert.Equal(t, 16, device.countReceiving("corrected"))
+	})
+}
+
+func TestDeclaredLimitMakesSessionsYieldAtADeviceThatClosesConnections(t *testing.T) {
+	runWithNodeCounts(t, func(t *testing.T, nodeCount int) {
+		device := &recorder{sessionLimit: 12, declaredLimit: 12, closesAtLimit: true}
+		device.start(t, nodeCount)
+		device.addChannels(8, 1, "sub", RankAnalysis, testPassword)
+		time.Sleep(time.Second)
+		device.addChannels(8, 0, "main", RankRecording, testPassword)
+		time.Sleep(8 * time.Second)
+		assert.Equal(t, []int{8, 4}, []int{device.countReceiving("main"), device.countReceiving("sub")})
+	})
+}
+
 func TestChannelThatRejectsWorkingCredentialsDelaysOthersOnce(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		device := &recorder{statuses: map[string]int{"denied/main": 401}}

@@ -41,11 +41,13 @@ func (s *Stream) isQueued(now time.Time) bool {
 	return s.device.handshakes.hasQueue(now) && now.Sub(s.waitedAt) < waitValidity && !s.isReceiving.Load()
 }
 
-// IsQueuedAtDevice reports whether the stream waits in a queue in which other nodes wait too, so that none would do better.
+// IsQueuedAtDevice reports whether the stream waits in a queue in which other nodes wait too, or for its turn to log in.
+// No other node would then do better.
 func (s *Stream) IsQueuedAtDevice() bool {
 	s.registry.mutex.Lock()
 	defer s.registry.mutex.Unlock()
-	return s.isQueued(time.Now()) && s.device.total.WaitingNodeCount > 1
+	return s.isQueued(time.Now()) && s.device.total.WaitingNodeCount > 1 ||
+		time.Since(s.turnAwaitedAt) < waitValidity && !s.isReceiving.Load()
 }
 
 // waitForMainStreams holds back a request of a substream or standby while a main stream of this node is in the device's queue.

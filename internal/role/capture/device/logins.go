@@ -25,8 +25,10 @@ type loginGate struct {
 	streams    map[*Stream]struct{}
 	acceptedAt time.Time
 
-	rejectionCount int
-	rejectedAt     time.Time
+	// isNew is true until credentials that an admin has just entered are first accepted.
+	isNew          bool
+	turns          loginTurns
+	rejectionCount int // on this node
 	rejection      error
 	// trialEnd is closed when the login in progress has its result. The others wait for it until trialDeadline.
 	trialEnd      chan struct{}
@@ -34,7 +36,7 @@ type loginGate struct {
 }
 
 func (g *loginGate) isKnownToWork(now time.Time) bool {
-	if now.Sub(g.acceptedAt) < acceptanceValidity {
+	if now.Sub(g.acceptedAt) < acceptanceValidity || now.Sub(g.turns.acceptedElsewhereAt) < exchangeDuration {
 		return true
 	}
 	for stream := range g.streams {
@@ -45,15 +47,9 @@ func (g *loginGate) isKnownToWork(now time.Time) bool {
 	return false
 }
 
-func (d *device) countRejectedLogins() (count int) {
-	for _, gate := range d.logins {
-		count += min(gate.rejectionCount, 1)
-	}
-	return count
-}
-
-// SetCredentials precedes each dial. Credentials that no stream of the device has used are tried at once.
-func (s *Stream) SetCredentials(username, password string) {
+// SetCredentials precedes each dial. Credentials that an admin has just entered, on many nodes at once, wait for this
+// node's turn. Others have probably worked before, and are tried at once.
+func (s *Stream) SetCredentials(username, password string, areNew bool) {
 	s.registry.mutex.Lock()
 	defer s.registry.mutex.Unlock()
 	key := credentials{username, password}
@@ -62,7 +58,10 @@ func (s *Stream) SetCredentials(username, password string) {
 	}
 	s.leaveLoginGate()
 	if s.device.logins[key] == nil {
-		s.device.logins[key] = &loginGate{credentials: key, streams: map[*Stream]struct{}{}}
+		s.device.logins[key] = &loginGate{
+			credentials: key, streams: map[*Stream]struct{}{}, isNew: areNew, rejection: rtsp.ErrLoginRejectedElsewhere,
+			turns: loginTurns{key: buildLoginKey(s.options.Address, key)},
+		}
 	}
 	s.login, s.wasRejected = s.device.logins[key], false
 	s.login.streams[s] = struct{}{}
@@ -86,17 +85,17 @@ func (s *Stream) CheckLogin(username, password string) error {
 
 // checkGate requires the mutex. gate may be nil.
 func (s *Stream) checkGate(gate *loginGate, now time.Time) error {
-	if gate == nil || gate.rejectionCount == 0 {
+	if gate == nil || gate.turns.rejectionCount == 0 {
 		return nil
 	}
-	delay := computeSharedDelay(gate.rejectionCount, s.device.total.RejectedLoginCount, minLoginDelay, maxLoginDelay)
+	turn := gate.turns.getTurn()
 	for other := range gate.streams {
 		if s.wasRejected && !other.wasRejected {
-			delay += rejectedStreamDelay
+			turn = turn.Add(rejectedStreamDelay)
 			break
 		}
 	}
-	if now.Sub(gate.rejectedAt) < delay && !gate.isKnownToWork(now) {
+	if now.Before(turn) && !gate.isKnownToWork(now) {
 		return gate.rejection
 	}
 	return nil
@@ -119,16 +118,26 @@ func (s *Stream) BeginLogin(ctx context.Context, username, password string, time
 		if err := s.checkGate(gate, now); err != nil {
 			return nil, err
 		}
-		if !now.Before(gate.trialDeadline) {
-			trialEnd := make(chan struct{})
+		if gate.isNew && !gate.turns.isShared {
+			gate.turns.startRound(0, now)
+			gate.turns.lineUp(now)
+		}
+		var trialEnd chan struct{}
+		waitDuration := claimPollInterval
+		switch {
+		case gate.isNew && now.Before(gate.turns.getTurn()):
+			s.turnAwaitedAt = now
+		case now.Before(gate.trialDeadline):
+			trialEnd, waitDuration = gate.trialEnd, gate.trialDeadline.Sub(now)
+		default:
+			trialEnd = make(chan struct{})
 			gate.trialEnd, gate.trialDeadline = trialEnd, now.Add(timeout)
 			return func(err error) { s.finishLogin(gate, trialEnd, err) }, nil
 		}
-		trialEnd, deadline := gate.trialEnd, time.After(gate.trialDeadline.Sub(now))
 		s.registry.mutex.Unlock()
 		select {
 		case <-trialEnd:
-		case <-deadline:
+		case <-time.After(waitDuration):
 		case <-ctx.Done():
 		}
 		s.registry.mutex.Lock()
@@ -143,9 +152,14 @@ func (s *Stream) finishLogin(gate *loginGate, trialEnd chan struct{}, err error)
 	now := time.Now()
 	s.wasRejected = rtsp.IsLoginRejected(err)
 	if err == nil {
-		gate.acceptedAt, gate.rejectionCount = now, 0
+		if gate.turns.isShared {
+			gate.turns = loginTurns{key: gate.turns.key, acceptedAt: now}
+		}
+		gate.acceptedAt, gate.rejectionCount, gate.isNew = now, 0, false
 	} else if s.wasRejected && trialEnd != nil {
-		gate.rejectionCount, gate.rejectedAt, gate.rejection = gate.rejectionCount+1, now, err
+		gate.rejectionCount, gate.rejection = gate.rejectionCount+1, err
+		gate.turns.startRound(gate.turns.rejectionCount+1, now)
+		gate.turns.lineUp(now)
 	}
 	if trialEnd != nil {
 		close(trialEnd)

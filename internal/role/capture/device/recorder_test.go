@@ -37,6 +37,12 @@ type recorder struct {
 	// statuses has the answer to DESCRIBE for some paths.
 	statuses  map[string]int
 	isOffline atomic.Bool
+	// extraRelayTicks delays the exchange of counts. The other options apply to the streams that are added afterwards.
+	extraRelayTicks   int
+	hasNewCredentials bool
+	declaredLimit     int
+	// closesAtLimit refuses a session without a status.
+	closesAtLimit bool
 
 	mutex                          sync.Mutex
 	queueEnd                       time.Time
@@ -64,16 +70,14 @@ func (r *recorder) start(t *testing.T, nodeCount int) {
 
 // relayContentions stands for the control leader.
 func (r *recorder) relayContentions() {
-	address := r.listener.Addr().String()
-	for total := (cluster.DeviceContention{}); concurrency.Sleep(r.t.Context(), 100*time.Millisecond); {
-		totals := cluster.DeviceContentions{address: total}
-		total = cluster.DeviceContention{}
+	for inTransit := make([]cluster.DeviceContentions, 1+r.extraRelayTicks); concurrency.Sleep(r.t.Context(), 100*time.Millisecond); {
+		totals := cluster.DeviceContentions{}
 		for _, node := range r.nodes {
-			own := node.ExchangeContentions(totals)[address]
-			total.ClaimCount += own.ClaimCount
-			total.RejectedLoginCount += own.RejectedLoginCount
-			total.WaitingNodeCount += own.WaitingNodeCount
+			for key, own := range node.ExchangeContentions(inTransit[0]) {
+				totals[key] = totals[key].Add(own)
+			}
 		}
+		inTransit = append(inTransit[1:], totals)
 	}
 }
 
@@ -106,7 +110,9 @@ func (r *recorder) serveConnection(conn net.Conn) {
 					r.sessionCount, status = r.sessionCount-1, 453
 				}
 			})
-			if status == 200 {
+			if status == 453 && r.closesAtLimit {
+				return
+			} else if status == 200 {
 				defer r.runLocked(func() { r.sessionCount-- })
 			}
 		}
@@ -149,18 +155,26 @@ func (r *recorder) addStream(nodeIndex int, camera, name string, rank Rank, pass
 			return memorynet.DialSocket(ctx, address)
 		},
 	}
+	limit := DeclaredLimit{MaxSessions: r.declaredLimit}
+	if rank < RankRequired {
+		limit.PrecedingCount = 1
+	}
 	stream := r.nodes[nodeIndex%len(r.nodes)].OpenStream(StreamOptions{
 		Address: r.listener.Addr().String(), Camera: camera, GetRank: func() Rank { return rank },
-		IsAtSessionLimit: func(ctx context.Context, _ rtsp.Budget) bool { return rtsp.IsAtSessionLimit(ctx, options) },
+		ProbeSession:     func(ctx context.Context, _ rtsp.Budget) error { return rtsp.ProbeSession(ctx, options) },
+		GetDeclaredLimit: func() DeclaredLimit { return limit },
 	})
-	stream.SetCredentials(options.Username, password)
+	stream.SetCredentials(options.Username, password, r.hasNewCredentials)
 	options.Budget = stream
 	r.group.Go(func() {
 		defer stream.Close()
 		client := rtsp.NewClient(options)
 		defer client.Close()
 		for ; ctx.Err() == nil; concurrency.Sleep(ctx, 400*time.Millisecond) {
-			stream.WaitForClaims(ctx)
+			if err := stream.WaitForSession(ctx); err != nil {
+				stream.EndAttempt(err)
+				continue
+			}
 			session, err := client.Dial(ctx)
 			if err == nil {
 				r.runLocked(func() { r.receiving[path] = true })

@@ -3,7 +3,6 @@ package device
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -36,9 +35,6 @@ const (
 	claimPollInterval = 100 * time.Millisecond
 )
 
-// ErrYielded ends a session that another channel's main stream needs.
-var ErrYielded = errors.New("the session was closed, because the device is at its session limit and another channel is not recorded")
-
 // claimSchedule says when a stream that is refused for a session limit asks others to yield.
 type claimSchedule struct {
 	start time.Time // of the current or next claim; zero unless the stream is refused
@@ -53,18 +49,23 @@ type yieldState struct {
 	yieldCount, maxClaimCount int
 }
 
-// ObserveFrame is called for each frame, and returns ErrYielded if the session must end.
+// ObserveFrame is called for each frame, and returns an error if the session must end.
 func (s *Stream) ObserveFrame() error {
 	if !s.isReceiving.Load() {
 		s.registry.mutex.Lock()
-		s.claim, s.lacksSession = claimSchedule{}, false
+		s.claim, s.lacksSession, s.needsSession = claimSchedule{}, false, true
 		s.isReceiving.Store(true)
 		s.registry.mutex.Unlock()
 	}
 	if s.mustYield.Load() && s.mustYield.Swap(false) && s.options.GetRank() < RankRequired {
-		return ErrYielded
+		return errYieldedToClaim
 	}
-	return nil
+	return s.checkConflict()
+}
+
+// mayBeSessionLimit counts a closed connection only where a limit is likely, since a camera that reboots closes it too.
+func mayBeSessionLimit(err error, isLimitLikely bool) bool {
+	return rtsp.IsSessionLimit(err) || isLimitLikely && rtsp.MayBeSessionLimit(err)
 }
 
 // EndAttempt takes the error with which a dial or a session has ended.
@@ -73,28 +74,34 @@ func (s *Stream) EndAttempt(err error) {
 	defer s.registry.mutex.Unlock()
 	s.isReceiving.Store(false)
 	s.mustYield.Store(false)
-	s.lacksSession = rtsp.IsSessionLimit(err) || errors.Is(err, ErrYielded)
+	s.conflict.isAtLimit.Store(false)
+	isRefused := mayBeSessionLimit(err, s.getDeclaredLimit().MaxSessions > 0)
+	s.lacksSession = isRefused || IsYield(err)
+	s.needsSession = s.lacksSession
 	if s.options.GetRank() != RankRecording {
 		s.claim = claimSchedule{}
-	} else if rtsp.IsSessionLimit(err) && s.claim.start.IsZero() {
+	} else if isRefused && s.claim.start.IsZero() {
 		s.claim = claimSchedule{time.Now().Add(claimDelay), minClaimPause}
 	}
 }
 
-// WaitForClaims precedes each dial. It keeps a stream that lacks a session from taking one that is freed for a claim.
-func (s *Stream) WaitForClaims(ctx context.Context) {
+// WaitForSession precedes each dial. It keeps the stream from taking a session that is freed for another, and fails if the
+// declared limit leaves it none.
+func (s *Stream) WaitForSession(ctx context.Context) error {
 	for s.mustWait() && ctx.Err() == nil {
 		concurrency.Sleep(ctx, claimPollInterval)
 	}
+	return s.checkDeclaredLimit()
 }
 
 func (s *Stream) mustWait() bool {
 	s.registry.mutex.Lock()
 	defer s.registry.mutex.Unlock()
-	return s.lacksSession && s.isClaimedByOtherCamera() && s.options.GetRank() < RankRequired
+	return s.options.Channel.isYielding(time.Now()) && s.options.GetRank() != RankRecording ||
+		s.lacksSession && s.isClaimedByOtherCamera() && s.options.GetRank() < RankRequired
 }
 
-// isClaimedByOtherCamera disregards a claim of the stream's own pipeline, which arbitrates between its two streams itself.
+// isClaimedByOtherCamera disregards a claim of the stream's own camera, which checkConflict serves.
 func (s *Stream) isClaimedByOtherCamera() bool {
 	claimCount := s.device.total.ClaimCount
 	if slices.Contains(s.device.claimants, s.options.Camera) {
@@ -137,7 +144,7 @@ func (d *device) serveClaims(now time.Time) {
 	probed := candidates[0]
 	state.isProbing = true
 	probed.probes.Go(func() {
-		isAtLimit := probed.options.IsAtSessionLimit(probed.ctx, probed)
+		isAtLimit := mayBeSessionLimit(probed.options.ProbeSession(probed.ctx, probed), probed.getDeclaredLimit().MaxSessions > 0)
 		probed.registry.mutex.Lock()
 		defer probed.registry.mutex.Unlock()
 		state.isProbing, state.nextRound = false, time.Now().Add(roundDuration)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // Budget limits what the clients of one device do together. Its methods are called concurrently.
@@ -22,6 +24,10 @@ type Budget interface {
 	// most timeout. The caller passes finish nil if the device accepted them, and otherwise the error.
 	BeginLogin(ctx context.Context, username, password string, timeout time.Duration) (finish func(error), err error)
 }
+
+// ErrLoginRejectedElsewhere is a Budget's answer for credentials that only another node has tried.
+var ErrLoginRejectedElsewhere error = &loginError{error: newError(cluster.CauseAuthenticationFailed,
+	"the device has refused these credentials at another capture node: check username and password")}
 
 // loginError marks an error for which IsLoginRejected or isLoginDeferred is true.
 type loginError struct {

@@ -88,9 +88,9 @@ func (c *Client) dialOnce(ctx context.Context) (*Session, error) {
 	return &Session{client: c, negotiated: negotiated}, err
 }
 
-// IsAtSessionLimit reports whether the device refuses another session of the stream for its limit. It ends a session
+// ProbeSession returns the error with which the device refuses another session of the stream. It ends a session
 // that it gets at the first frame, or after probePlayDuration.
-func IsAtSessionLimit(ctx context.Context, options Options) bool {
+func ProbeSession(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	client := NewClient(options)
@@ -101,5 +101,8 @@ func IsAtSessionLimit(ctx context.Context, options Options) bool {
 		defer stopPlaying()
 		err = session.Run(playContext, func(media.Frame, cluster.GapCause) error { return context.Canceled })
 	}
-	return IsSessionLimit(err)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
 }

@@ -59,7 +59,7 @@ func Parse(input api.CameraInput, stored cluster.CameraSpec) (cluster.CameraSpec
 			cluster.PriorityCritical),
 		Detector: parseChoice(p, "body.detector", input.Detector, cluster.DetectorMotion, cluster.DetectorInference,
 			cluster.DetectorNone, cluster.DetectorSynthetic),
-		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint), IntraRefresh: input.IntraRefresh,
+		TLSFingerprint: p.parseFingerprint(input.TLSFingerprint), IntraRefresh: input.IntraRefresh, MaxSessions: input.MaxSessions,
 	}
 	if p.spec.Retention = stored.Retention; input.Retention != nil {
 		p.spec.Retention = p.parseRetention(*input.Retention)
