@@ -38,6 +38,8 @@ type Client struct {
 
 	mutex    sync.Mutex
 	channels map[string]*grpc.ClientConn // nil after Close
+	// idleConns has the connections of Method.CallAtTicks between two calls.
+	idleConns map[callTarget]idleConn
 }
 
 // NewClient returns a client. partition is nil unless fault injection is enabled.
@@ -45,6 +47,7 @@ func NewClient(tlsConfig *tls.Config, partition *Partition) *Client {
 	return &Client{
 		DialContext: (&net.Dialer{}).DialContext, Revocations: &Revocations{},
 		tlsConfig: tlsConfig, partition: partition, channels: map[string]*grpc.ClientConn{},
+		idleConns: map[callTarget]idleConn{},
 	}
 }
 
@@ -56,11 +59,14 @@ func (c *Client) Clone() *Client {
 	return clone
 }
 
-// Close ends all calls and streams. It does not affect any FrameConn.
+// Close ends all calls and streams. It does not affect a FrameConn, or a running Method.CallAtTicks.
 func (c *Client) Close() {
 	c.mutex.Lock()
 	channels := c.channels
 	c.channels = nil
+	for target := range c.idleConns {
+		_ = c.removeIdleConn(target).Close()
+	}
 	c.mutex.Unlock()
 	var group sync.WaitGroup
 	for _, channel := range channels {
