@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
@@ -72,16 +73,38 @@ type FrameResult struct {
 
 // WriteRequests sends analysis frames in one write.
 func WriteRequests(conn *rpc.FrameConn, requests ...Request) error {
-	payloads := make([]rpc.Payload, len(requests))
+	var payloads []rpc.Payload
 	for index, request := range requests {
 		request.Header.HasNext = index < len(requests)-1
+		if conn.Peer().IsLocal {
+			if err := conn.WriteLocalFrame(KindRequest, request.Header, request.Data); err != nil {
+				return err
+			}
+			continue
+		}
 		encoded, err := cbor.Marshal(&request.Header)
 		if err != nil {
 			return err
 		}
-		payloads[index] = rpc.Payload{binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded, request.Data}
+		payloads = append(payloads, rpc.Payload{binary.BigEndian.AppendUint32(nil, uint32(len(encoded))), encoded, request.Data})
 	}
 	return conn.WriteFrames(KindRequest, payloads)
+}
+
+// ReadRequest receives a request. Its Data is a part of buffer, which the caller releases.
+func ReadRequest(conn *rpc.FrameConn) (request Request, buffer *bufferpool.Buffer, err error) {
+	kind, buffer, err := conn.ReadFrame()
+	if err != nil {
+		return request, nil, err
+	}
+	if kind != KindRequest {
+		return request, nil, fmt.Errorf("detection frame kind is %d, expected %d", kind, KindRequest)
+	}
+	if header, isLocal := conn.GetLocalValue().(RequestHeader); isLocal {
+		return Request{header, buffer.Bytes}, buffer, nil
+	}
+	request.Header, request.Data, err = ParseRequest(buffer.Bytes)
+	return request, buffer, err
 }
 
 // ParseRequest splits the payload of a KindRequest frame. data aliases payload.
@@ -94,8 +117,11 @@ func ParseRequest(payload []byte) (header RequestHeader, data []byte, err error)
 	return header, payload[end:], err
 }
 
-// WriteReply sends a reply.
+// WriteReply sends a reply, whose Results then belong to the receiver.
 func WriteReply(conn *rpc.FrameConn, reply *Reply) error {
+	if conn.Peer().IsLocal {
+		return conn.WriteLocalFrame(KindReply, *reply, nil)
+	}
 	encoded, err := cbor.Marshal(reply)
 	if err != nil {
 		return err
@@ -113,8 +139,12 @@ func ReadReply(conn *rpc.FrameConn) (reply Reply, err error) {
 	if kind != KindReply {
 		return reply, fmt.Errorf("detection frame kind is %d, expected %d", kind, KindReply)
 	}
-	err = cbor.Unmarshal(payload.Bytes, &reply)
-	return reply, err
+	if local, isLocal := conn.GetLocalValue().(Reply); isLocal {
+		return local, nil
+	}
+	var decoded Reply
+	err = cbor.Unmarshal(payload.Bytes, &decoded)
+	return decoded, err
 }
 
 // FaultName is the injectable fault of detect nodes. Its parameters are a Fault.

@@ -87,6 +87,24 @@ func (c *Client) dialLocal(server *Server, protocol string) (*FrameConn, error) 
 type localFrame struct {
 	kind                byte
 	payload, ciphertext *bufferpool.Buffer
+	value               any
+}
+
+// WriteLocalFrame sends a frame with a value, which needs no encoding. The peer must be local. It shares whatever value
+// refers to, so neither side may change that while the other uses it.
+func (c *FrameConn) WriteLocalFrame(kind byte, value any, payload []byte) error {
+	if err := checkFrameSize(len(payload)); err != nil {
+		return err
+	}
+	return c.frameTransport.(*localFrames).sendFrame(localFrame{kind: kind, payload: bufferpool.Copy(payload), value: value})
+}
+
+// GetLocalValue returns the value with which WriteLocalFrame sent the frame just read, or nil.
+func (c *FrameConn) GetLocalValue() any {
+	if local, isLocal := c.frameTransport.(*localFrames); isLocal {
+		return local.value
+	}
+	return nil
 }
 
 // localFrames is the frameTransport between two nodes of one process.
@@ -101,7 +119,9 @@ type localFrames struct {
 	closeOnce   sync.Once
 
 	readDeadline, writeDeadline atomic.Pointer[time.Time]
-	ciphertext                  *bufferpool.Buffer // of the frame just read
+	// These are of the frame just read.
+	ciphertext *bufferpool.Buffer
+	value      any
 }
 
 func (c *localFrames) Peer() Peer { return c.peer }
@@ -154,7 +174,7 @@ func (c *localFrames) ReadFrame() (byte, *bufferpool.Buffer, error) {
 		}
 		frame = <-c.incoming
 	}
-	c.ciphertext = frame.ciphertext
+	c.ciphertext, c.value = frame.ciphertext, frame.value
 	return frame.kind, frame.payload, c.waitUntilOpen(inbound, &c.readDeadline)
 }
 
@@ -187,11 +207,7 @@ func (c *localFrames) WriteFrames(kind byte, payloads []Payload) error {
 	return nil
 }
 
-// writeFrame leaves the buffers of a frame that is never read to the garbage collector.
 func (c *localFrames) writeFrame(kind byte, parts Payload, ciphertext *bufferpool.Buffer) error {
-	if err := c.waitUntilOpen(outbound, &c.writeDeadline); err != nil {
-		return err
-	}
 	frame := localFrame{kind: kind, payload: bufferpool.Get(parts.getSize())}
 	frame.payload.Bytes = frame.payload.Bytes[:0]
 	for _, part := range parts {
@@ -199,6 +215,14 @@ func (c *localFrames) writeFrame(kind byte, parts Payload, ciphertext *bufferpoo
 	}
 	if ciphertext != nil {
 		frame.ciphertext = ciphertext.Retain()
+	}
+	return c.sendFrame(frame)
+}
+
+// sendFrame leaves the buffers of a frame that is never read to the garbage collector.
+func (c *localFrames) sendFrame(frame localFrame) error {
+	if err := c.waitUntilOpen(outbound, &c.writeDeadline); err != nil {
+		return err
 	}
 	select {
 	case c.outgoing <- frame:

@@ -55,17 +55,11 @@ func (c *client) readRequests(conn *rpc.FrameConn) error {
 
 // readRequest takes a slot for the next request.
 func (c *client) readRequest(conn *rpc.FrameConn) (next job, hasNext bool, err error) {
-	kind, payload, err := conn.ReadFrame()
+	request, payload, err := detector.ReadRequest(conn)
 	if err != nil {
 		return job{}, false, err
 	}
-	if kind != detector.KindRequest {
-		return job{}, false, fmt.Errorf("detection frame kind is %d, expected %d", kind, detector.KindRequest)
-	}
-	header, data, err := detector.ParseRequest(payload.Bytes)
-	if err != nil {
-		return job{}, false, err
-	}
+	header, data := request.Header, request.Data
 	if length := c.stage.queue.Len(); length > cap(c.slots)+maxAbandonedFrames {
 		return job{}, false, fmt.Errorf("%d frames are queued because the workers are stalled", length)
 	}

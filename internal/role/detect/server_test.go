@@ -25,8 +25,13 @@ func startServer(t *testing.T) *Server {
 }
 
 func connectClient(t *testing.T, server *Server) *rpc.FrameConn {
-	conn, err := detector.Protocol.Dial(t.Context(), nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Client,
-		server.env.Server.Address())
+	return connectClientWith(t, server, nil)
+}
+
+func connectClientWith(t *testing.T, server *Server, localServers *rpc.LocalServers) *rpc.FrameConn {
+	client := nodetest.NewEnv(t, "capture-0", cluster.RoleCapture).Client
+	client.LocalServers = localServers
+	conn, err := detector.Protocol.Dial(t.Context(), client, server.env.Server.Address())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
@@ -42,7 +47,18 @@ func readReply(t *testing.T, conn *rpc.FrameConn) detector.Reply {
 }
 
 func TestSyntheticDetectorAppliesZonesAndRejectsRealFrames(t *testing.T) {
-	conn := connectClient(t, startServer(t))
+	checkSyntheticDetector(t, connectClient(t, startServer(t)))
+}
+
+func TestDetectorInTheSameProcessGivesTheSameResults(t *testing.T) {
+	server, localServers := startServer(t), &rpc.LocalServers{}
+	localServers.Add(server.env.Server.Address(), server.env.Server)
+	conn := connectClientWith(t, server, localServers)
+	require.True(t, conn.Peer().IsLocal)
+	checkSyntheticDetector(t, conn)
+}
+
+func checkSyntheticDetector(t *testing.T, conn *rpc.FrameConn) {
 	frame := media.AppendNALUnit(nil,
 		(&marker.Marker{Intrusion: true, Box: [4]float64{0.8, 0.8, 0.2, 0.2}}).AppendNALUnit(nil))
 	header := detector.RequestHeader{
