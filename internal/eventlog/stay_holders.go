@@ -136,7 +136,11 @@ func (c *Client) ExchangeStays(ctx context.Context, exchange StayExchange, now c
 	err := c.callMembers(ctx, plan.holders, isComplete, func(address string) error {
 		callContext, cancel := context.WithTimeout(ctx, stayTimeout)
 		defer cancel()
-		reports, err := ExchangeStaysMethod.Call(callContext, c.snapshotClient, address, *plan.parts[address])
+		call := ExchangeStaysMethod.Call
+		if len(exchange.Cameras) == 0 && c.membership.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
+			call = ExchangeStaysMethod.CallAtTicks // A copy is needed only after a failover, which takes longer.
+		}
+		reports, err := call(callContext, c.snapshotClient, address, *plan.parts[address])
 		mutex.Lock()
 		defer mutex.Unlock()
 		if len(reports) > 0 {

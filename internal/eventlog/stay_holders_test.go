@@ -43,7 +43,7 @@ func newHolderCluster(t *testing.T) *holderCluster {
 			state.Nodes = append(state.Nodes, cluster.Node{Name: name, Role: cluster.RoleRecord, Machine: name, Address: env.Config.Advertise})
 		})
 		c.caches = append(c.caches, &eventlog.StayCache{})
-		eventlog.ExchangeStaysMethod.Handle(env.Server, rpc.FromCapture, c.caches[index].ExchangeStays)
+		eventlog.ExchangeStaysMethod.HandleAtTicks(env.Server, rpc.FromCapture, c.caches[index].ExchangeStays)
 	}
 	c.Update(func(state *eventlogtest.State) {
 		state.Settings.ClusterVersion, state.Cameras = cluster.FormatVersion3, []cluster.Camera{{ID: "camera"}}

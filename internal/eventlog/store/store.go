@@ -135,7 +135,7 @@ func (s *Store) openDatabase(ctx context.Context) bool {
 func (s *Store) registerHandlers() {
 	server, writers := s.env.Server, rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway)
 	eventlog.WriteMethod.Handle(server, writers, s.handleWrite)
-	eventlog.ExchangeStaysMethod.Handle(server, rpc.FromCapture, new(eventlog.StayCache).ExchangeStays)
+	eventlog.ExchangeStaysMethod.HandleAtTicks(server, rpc.FromCapture, new(eventlog.StayCache).ExchangeStays)
 	eventlog.ListMethod.Handle(server, rpc.FromGateway,
 		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
 			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
