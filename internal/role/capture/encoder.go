@@ -15,6 +15,13 @@ import (
 // bytes, a storm's backlog would keep a healthy camera with a high bitrate below its own rate.
 const encodeQuantum = time.Second
 
+const (
+	// Setups are starved once the lack of CPU alone will delay the last queued one by maxSetupStarvation.
+	maxSetupStarvation = 500 * time.Millisecond
+	// setupSmoothingCount setups make up encoder.setupExcess.
+	setupSmoothingCount = 8
+)
+
 // The flows of encoder.classes.
 const (
 	encodeClass = "encode"
@@ -34,6 +41,8 @@ type encoder struct {
 
 	mutex         sync.Mutex               // also keeps classes consistent with the two queues
 	pendingSetups map[string]*pendingSetup // by camera
+	// setupExcess is how much longer than its CPU time a recent setup has taken in its slot.
+	setupExcess time.Duration
 }
 
 // encoderJob runs in a slot and returns its reference cost.
@@ -149,16 +158,18 @@ func (e *encoder) scheduleSetup(ctx context.Context, camera string) error {
 	defer e.mutex.Unlock()
 	e.pendingSetups[camera] = setup
 	e.pushJob(setupClass, e.setupQueue, camera, 1, func() time.Duration {
+		start := time.Now()
 		e.work.Run(nil, cluster.SessionSetupCost)
-		e.finishSetup(camera, setup)
+		e.finishSetup(camera, setup, time.Since(start))
 		return cluster.SessionSetupCost
 	})
 	return nil
 }
 
-func (e *encoder) finishSetup(camera string, setup *pendingSetup) {
+func (e *encoder) finishSetup(camera string, setup *pendingSetup, elapsed time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.setupExcess += (elapsed - e.work.ScaleCost(cluster.SessionSetupCost) - e.setupExcess) / setupSmoothingCount
 	delete(e.pendingSetups, camera)
 	for _, enqueue := range setup.deferredSegments {
 		enqueue()
@@ -179,4 +190,12 @@ func (e *encoder) getSegmentWait(camera string) time.Duration {
 		return stats.Wait
 	}
 	return 0
+}
+
+// areSetupsStarved predicts that recording will fall behind for lack of CPU, seconds before the segments of a reconnect
+// storm show it. A queue that only lacks slots is no such sign (journal/reconnect-storm.md).
+func (e *encoder) areSetupsStarved() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return time.Duration(len(e.pendingSetups))*e.setupExcess > time.Duration(e.slotCount)*maxSetupStarvation
 }

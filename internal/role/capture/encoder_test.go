@@ -162,3 +162,39 @@ func TestDeferredSegmentIsChargedOnce(t *testing.T) {
 	runQueuedJobs(e)
 	require.Equal(t, segmentCount, encodedCounts["behind"])
 }
+
+// slowedWork takes percent of each cost.
+type slowedWork struct {
+	workload.Runner
+	percent time.Duration
+}
+
+func (*slowedWork) ScaleCost(cost time.Duration) time.Duration { return cost }
+
+func (w *slowedWork) Run(_ []byte, cost time.Duration) { time.Sleep(cost * w.percent / 100) }
+
+func TestSetupsAreStarvedOnlyByALongQueueWithoutCPU(t *testing.T) {
+	for _, test := range []struct {
+		name                string
+		setupCount, percent int
+		isStarved           bool
+	}{
+		{"a storm on a full machine", 160, 200, true},
+		{"a storm on a slightly slow machine", 160, 115, false},
+		{"a few cameras on a full machine", 20, 200, false},
+	} {
+		clocktest.Run(t, func(t *testing.T) {
+			e := newEncoder(4, fairqueue.DRR, &slowedWork{percent: time.Duration(test.percent)})
+			for index := range test.setupCount {
+				require.NoError(t, e.scheduleSetup(t.Context(), fmt.Sprint("camera-", index)))
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			go e.run(ctx)
+			time.Sleep(250 * time.Millisecond)
+			require.Equal(t, test.isStarved, e.areSetupsStarved(), test.name)
+			time.Sleep(5 * time.Second)
+			require.False(t, e.areSetupsStarved(), test.name)
+		})
+	}
+}
