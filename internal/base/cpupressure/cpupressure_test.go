@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const tick = 100 * time.Millisecond
+const stepDuration = 100 * time.Millisecond
 
 // runGovernor returns the headroom after duration with constant inputs.
 func runGovernor(g *Governor, duration, cpuWait time.Duration, isLate bool) (headroom float64) {
-	for range duration / tick {
-		headroom = g.UpdateHeadroom(g.updatedAt.Add(tick), cpuWait, isLate)
+	for range duration / stepDuration {
+		headroom = g.UpdateHeadroom(g.updatedAt.Add(stepDuration), cpuWait, isLate)
 	}
 	return headroom
 }
@@ -37,11 +37,11 @@ func TestGovernorBoundsTheBacklogAndUsesTheSpareCPU(t *testing.T) {
 	headroom, now := 1.0, time.Unix(1, 0)
 	for range stepCount {
 		load, cpuWait := requiredLoad+optionalLoad*headroom, time.Duration(0)
-		backlogSeconds = max(backlogSeconds+(1-1/load)*tick.Seconds(), 0)
+		backlogSeconds = max(backlogSeconds+(1-1/load)*stepDuration.Seconds(), 0)
 		if load > 0.8 || backlogSeconds > 0 {
 			cpuWait = 10 * time.Millisecond
 		}
-		now = now.Add(tick)
+		now = now.Add(stepDuration)
 		headroom = governor.UpdateHeadroom(now, cpuWait, backlogSeconds > 0.75)
 		maxBacklogSeconds, meanHeadroom = max(maxBacklogSeconds, backlogSeconds), meanHeadroom+headroom/stepCount
 	}

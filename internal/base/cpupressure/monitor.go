@@ -6,6 +6,9 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/faircam/faircam/internal/base/parallelism"
+	"github.com/faircam/faircam/internal/base/tick"
 )
 
 const (
@@ -14,6 +17,8 @@ const (
 	smoothingCount = 20
 	// maxSample keeps one pause of the process from counting as a long shortage.
 	maxSample = probeInterval
+	// idleSample is the wait on an idle machine.
+	idleSample = 500 * time.Microsecond
 )
 
 // Monitor measures the time from a timer's expiry until its goroutine has passed the run queue. That includes the Go
@@ -24,11 +29,26 @@ type Monitor struct{ meanWait atomic.Int64 }
 // Run measures until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		start := time.Now()
-		time.Sleep(probeInterval)
-		runtime.Gosched() // A goroutine that a timer has woken skips the run queue.
-		m.addSample(time.Since(start) - probeInterval)
+		m.addSample(measureWait(parallelism.HasSpareProcessors(), func(delay time.Duration) {
+			time.Sleep(delay)
+			runtime.Gosched() // A goroutine that a timer has woken skips the run queue.
+		}))
 	}
+}
+
+// measureWait discounts what a lightly loaded process on one thread waits for itself: the timer slack, the other work of
+// the tick, and a disk call that holds the thread. There the probe also runs at a tick, and so needs no wakeup.
+func measureWait(hasSpareProcessors bool, sleep func(time.Duration)) time.Duration {
+	start, delay := time.Now(), probeInterval
+	if hasSpareProcessors {
+		delay = tick.GetDelay(probeInterval)
+	}
+	sleep(delay)
+	wait := time.Since(start) - delay
+	if hasSpareProcessors && wait < parallelism.MaxRoundDuration {
+		return min(wait, idleSample)
+	}
+	return wait
 }
 
 func (m *Monitor) addSample(wait time.Duration) {

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/measure"
@@ -17,10 +18,10 @@ import (
 )
 
 const (
-	// checkPeriod plus maxRoundDuration bounds how long a burst runs on one thread.
+	// checkPeriod plus MaxRoundDuration bounds how long a burst runs on one thread.
 	checkPeriod = 2 * tick.Interval
-	// maxRoundDuration is the time within which one thread must finish all work that is runnable at a tick.
-	maxRoundDuration = 20 * time.Millisecond
+	// MaxRoundDuration is the time within which one thread must finish all work that is runnable at a tick.
+	MaxRoundDuration = 20 * time.Millisecond
 	// A process returns to one thread after a whole usageWindow with less than maxSerialCores of CPU time.
 	usageWindow    = time.Second
 	maxSerialCores = 0.5
@@ -35,6 +36,11 @@ func WaitForRound() {
 		time.Sleep(500 * time.Microsecond)
 	}
 }
+
+var hasSpareProcessors atomic.Bool
+
+// HasSpareProcessors reports whether a Governor keeps the process on one thread although it may use more.
+func HasSpareProcessors() bool { return hasSpareProcessors.Load() }
 
 // Governor sets GOMAXPROCS to 1 or to its limit. A process has at most one.
 type Governor struct {
@@ -73,7 +79,7 @@ func (g *Governor) Run(ctx context.Context) {
 			continue
 		}
 		// A timer's goroutine runs ahead of the run queue. Elapsed time also reveals a thread that the kernel starves.
-		overload := time.AfterFunc(maxRoundDuration, g.useAllProcessors)
+		overload := time.AfterFunc(MaxRoundDuration, g.useAllProcessors)
 		for isBusy := true; isBusy; isBusy = runnable[0].Value.Uint64() > 0 && runtime.GOMAXPROCS(0) == 1 {
 			runtime.Gosched()
 			metrics.Read(runnable)
@@ -103,6 +109,7 @@ func (g *Governor) evaluateUsage() (isSerial bool) {
 
 func (g *Governor) setSerial(isSerial bool) {
 	g.isSerial = isSerial
+	hasSpareProcessors.Store(isSerial && g.limit > 1)
 	if isSerial {
 		runtime.GOMAXPROCS(1)
 	} else {
