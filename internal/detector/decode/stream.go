@@ -40,6 +40,9 @@ type Options struct {
 	Weight        int
 	SamplingPhase time.Duration // of detector.StartsSlot, until the first keyframe
 	Sink          detector.Sink
+	// AcceptsBlocking lets the spare samples of a short group of pictures have blocking artifacts. Their error ends at the
+	// next keyframe, which is exact.
+	AcceptsBlocking bool
 }
 
 type queuedFrame struct {
@@ -139,11 +142,11 @@ func (s *Stream) GetGuaranteedLoad() float64 {
 	}
 }
 
-// SetWeight changes Options.Weight.
-func (s *Stream) SetWeight(weight int) {
+// Configure changes those two Options.
+func (s *Stream) Configure(weight int, acceptsBlocking bool) {
 	s.stage.mutex.Lock()
 	defer s.stage.mutex.Unlock()
-	s.options.Weight = weight
+	s.options.Weight, s.options.AcceptsBlocking = weight, acceptsBlocking
 	if s.worker != nil {
 		s.configureFlows()
 	}
