@@ -12,7 +12,7 @@ linters:
             - {pkg: github.com/faircam/faircam/internal/lab, desc: the harness drives the product from outside}
             - {pkg: github.com/faircam/faircam/internal/testutil, desc: only tests may import it}
         libraries:
-          files: ['**/internal/{api,base,cluster,detector,eventlog,media,videolog}/**', '!$test']
+          files: ['**/internal/{activity,api,base,cluster,detector,eventlog,media,videolog}/**', '!$test']
           deny:
             - {pkg: github.com/faircam/faircam/internal/role, desc: roles import libraries and not the reverse}
         layers:

@@ -48,6 +48,7 @@ type commandLine struct {
 	Loss      cli.LossCommand      `cmd:"" group:"Storage" help:"List and acknowledge lost video."`
 	Disk      record.DiskCommand   `cmd:"" group:"Storage" help:"Prepare a replacement disk, on its machine."`
 
+	Search      cli.SearchCommand      `cmd:"" group:"Evidence" help:"Find when a part of the picture changed or showed a person."`
 	Export      cli.ExportCommand      `cmd:"" group:"Evidence" help:"Write an interval of video as an MP4 file with a signed manifest."`
 	Verify      cli.VerifyCommand      `cmd:"" group:"Evidence" help:"Check an export against the cluster's public key."`
 	EvidenceKey cli.EvidenceKeyCommand `cmd:"" group:"Evidence" help:"Print the cluster's public key."`

@@ -7,19 +7,35 @@ import (
 	"github.com/faircam/faircam/internal/media/bitstream"
 )
 
-// matrixBT709 is its code point in ITU-T H.273.
-const matrixBT709 = 1
+const (
+	// matrixBT709 is its code point in ITU-T H.273.
+	matrixBT709     = 1
+	thumbnailLength = 160
+)
 
 // EncodeSnapshot returns a picture of the stream with the parameters sub as a JPEG image for people. Cameras squeeze
 // their view into a substream's size without saying so, and then the image gets the main stream's shape. Parameters
 // that are unknown are nil.
 func (p Picture) EncodeSnapshot(sub, main *media.Parameters) []byte {
-	if sub == nil {
-		return p.EncodeJPEG()
+	return p.encodeForDisplay(sub, main, PictureLength)
+}
+
+// EncodeThumbnail is EncodeSnapshot for an image of about 3 kB.
+func (p Picture) EncodeThumbnail(sub, main *media.Parameters) []byte {
+	return p.encodeForDisplay(sub, main, thumbnailLength)
+}
+
+func (p Picture) encodeForDisplay(sub, main *media.Parameters, maxLength int) []byte {
+	var format bitstream.Format
+	size := p.Size
+	if sub != nil {
+		format = bitstream.ParseFormat(sub.Codec, sub.SPS)
+		if main != nil && !format.HasAspectRatio && bitstream.ParseFormat(main.Codec, main.SPS).Width > 0 {
+			size = ComputePictureSize(main)
+		}
 	}
-	format, size := bitstream.ParseFormat(sub.Codec, sub.SPS), p.Size
-	if main != nil && !format.HasAspectRatio && bitstream.ParseFormat(main.Codec, main.SPS).Width > 0 {
-		size = ComputePictureSize(main)
+	if max(size.X, size.Y) > maxLength {
+		size = FitSize(size, image.Pt(maxLength, maxLength))
 	}
 	snapshot := NewPicture(size)
 	p.ScaleInto(snapshot)

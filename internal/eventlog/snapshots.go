@@ -20,15 +20,10 @@ func (c *Client) ChooseSnapshotNodes() []string { return c.chooseSnapshotNodes(n
 
 // chooseSnapshotNodes omits the nodes that have an entry in failures.
 func (c *Client) chooseSnapshotNodes(failures map[string]error) (names []string) {
-	nodes, usedMachines, usedDomains := c.membership.ListSubset(cluster.RoleRecord), map[string]bool{}, map[string]bool{}
-	for _, mayShareDomain := range []bool{false, true} {
-		for _, index := range rand.Perm(len(nodes)) {
-			if node := nodes[index]; node.IsAvailable() && !node.Capacity.IsWitness &&
-				len(names) < snapshotCopyCount && !usedMachines[node.Machine] &&
-				failures[node.Name] == nil && (mayShareDomain || !usedDomains[node.GetFailureDomain()]) {
-				names, usedMachines[node.Machine], usedDomains[node.GetFailureDomain()] = append(names, node.Name), true, true
-			}
-		}
+	nodes := slices.DeleteFunc(c.membership.ListSubset(cluster.RoleRecord), func(node cluster.Node) bool { return failures[node.Name] != nil })
+	rand.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	for _, node := range cluster.AddCopyNodes(nil, nodes, snapshotCopyCount) {
+		names = append(names, node.Name)
 	}
 	return names
 }

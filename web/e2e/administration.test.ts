@@ -134,6 +134,48 @@ test('an output that has delivered nothing is not shown as working', async () =>
   expect(await page.getByRole('table').locator('.status-label').getAttribute('data-severity')).not.toBe('ok');
 });
 
+test('every detection field is saved as it is typed, and an invalid one is named', async () => {
+  const page = await openFragment('#/admin');
+  const openDialog = () => getButton(page.getByRole('row').filter({ hasText: 'gate' }), 'Edit').click();
+  const texts = {
+    'Smallest object': '0.07',
+    'Largest object': '12.5',
+    'Time in the zone': '1.1',
+    'Lowest confidence': '57',
+    Classes: '0, 2',
+    'Ignored regions': JSON.stringify([ROOF]),
+  };
+  await openDialog();
+  for (const [label, text] of Object.entries(texts)) await page.getByLabel(label).fill(text);
+  await page.getByRole('combobox', { name: 'Picture is turned by' }).selectOption('90° clockwise');
+  for (const [label, text, message] of [
+    ['Classes', 'person', 'Classes: "person" is invalid'],
+    ['Ignored regions', '[[[0,0],[2,0],[1,1]]]', 'Ignore regions:'],
+  ] as const) {
+    await page.getByLabel(label).fill(text);
+    await getButton(page, 'Save').click();
+    await page.getByRole('dialog').getByText(message).waitFor();
+    await page.getByLabel(label).fill(texts[label]);
+  }
+  await submitDialog(page, 'Save');
+  expect((await getCamera('gate')).detection).toEqual({
+    min_object_area: expect.closeTo(0.0007, 9) as number,
+    max_object_area: 0.125,
+    dwell_ms: 1100,
+    min_confidence: 0.57,
+    classes: [0, 2],
+    rotation: 90,
+    ignore_regions: [ROOF],
+  });
+  await expect
+    .poll(async () => {
+      await page.keyboard.press('Escape');
+      await openDialog();
+      return Promise.all(Object.keys(texts).map((label) => page.getByLabel(label).inputValue()));
+    })
+    .toEqual(Object.values(texts));
+});
+
 test('the second click of a double click confirms no deletion', async () => {
   const page = await openFragment('#/cluster');
   await getButton(page, 'Change').click();

@@ -1,6 +1,7 @@
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
+import type { Activity } from '../src/api/types';
 import { getAlertRows, goToFragment, openPage, openScreen, waitForPlayback } from './browser';
 import { TestCluster } from './cluster';
 
@@ -22,6 +23,10 @@ test('a hub shows the alerts and video of its cells, and names the one that it d
   await getAlertRows(page, 'cell-1.cam-001').first().waitFor();
   await goToFragment(page, '#/wall?ids=cell-0.cam-001,cell-1.cam-001');
   await waitForPlayback(page, 2);
+
+  await expect
+    .poll(async () => (await hub.requestJson<Activity>('GET', '/cameras/cell-1.cam-001/activity')).items)
+    .not.toEqual([]);
 
   const reload = page.waitForRequest(/\/cameras\?/);
   pauseGateway('cell-1');

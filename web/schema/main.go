@@ -15,6 +15,7 @@ import (
 
 // rootTypes bring the types of their fields with them.
 var rootTypes = []any{
+	api.Activity{},
 	api.AuditEntry{}, api.Camera{}, api.CameraSpec{}, api.Cell{}, api.Coverage{}, api.FeedState{}, api.Layout{}, api.Loss{},
 	api.Output{}, api.OutputRefusal{}, api.ProbeResult{}, api.Retention{}, api.Session{}, api.Site{}, api.Status{},
 	api.StatusSample{}, api.Timeline{}, api.Token{}, api.UnreachableVideo{}, api.User{},

@@ -38,6 +38,11 @@ func NewDetector(ignoredRegions []cluster.Zone) *Detector {
 	return &Detector{ignoredRegions: ignoredRegions}
 }
 
+// HasReference reports whether a picture of that size has an earlier one to be compared with.
+func (d *Detector) HasReference(size image.Point) bool {
+	return d.reference.Size == size.Div(detector.CellSize)
+}
+
 // ComparePicture returns the bounds of each group of changed cells, in pixels, and keeps the reference. The first picture
 // of a size has changed everywhere.
 func (d *Detector) ComparePicture(picture detector.Picture) (regions []image.Rectangle) {

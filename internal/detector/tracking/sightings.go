@@ -39,6 +39,11 @@ func getMinConfidence(spec *cluster.CameraSpec, hasChanged bool) float64 {
 	return cmp.Or(spec.Detection.MinConfidence, DefaultMinConfidence)
 }
 
+// IsConfident reports whether a model's detection is certain enough to alert.
+func IsConfident(spec *cluster.CameraSpec, detection detector.Detection) bool {
+	return !detection.IsUnconfirmed && detection.Confidence >= getMinConfidence(spec, detection.HasChanged)
+}
+
 // MakeModelOptions returns the options with which a detect node also reports uncertain objects. LocateObjects
 // applies the rest, because the detect node can see only crops.
 func MakeModelOptions(spec *cluster.CameraSpec) cluster.DetectionOptions {
@@ -79,8 +84,7 @@ func LocateObjects(spec *cluster.CameraSpec, detections []detector.Detection, is
 		}
 		detection.Zone = findZone(detection.Box, 0)
 		isAtEdge := detection.Zone == NoZone && findZone(detection.Box, edgeMargin*detection.Box[3]) != NoZone
-		isWeak := spec.Detector == cluster.DetectorInference && detection.Zone != NoZone &&
-			(detection.IsUnconfirmed || detection.Confidence < getMinConfidence(spec, detection.HasChanged))
+		isWeak := spec.Detector == cluster.DetectorInference && detection.Zone != NoZone && !IsConfident(spec, detection)
 		sightings = append(sightings, Sighting{Detection: detection, IsUncertain: isAtEdge || isWeak})
 	}
 	return sightings

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/faircam/faircam/internal/activity"
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
@@ -139,10 +140,12 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	publisher := eventpublisher.New(env.GetEventEnvironment(), control)
 	defer publisher.Close()
 	shared.control, shared.publisher = control, publisher
+	index := activity.StartWriter(env, control)
+	defer index.Close()
 	shared.dispatcher = analysis.NewDispatcher(analysis.Config{
 		NodeName: env.Config.Name, Clock: env.Clock, Client: env.Client, Server: env.Server, Metrics: env.Metrics,
 		Logger: env.Logger, Scheduler: env.Config.Scheduler, CoreCount: int(env.Config.Cores),
-		ScenePath: filepath.Join(env.Config.DataDir, "scenes"),
+		ScenePath: filepath.Join(env.Config.DataDir, "scenes"), Index: index,
 	}, control, publisher)
 	defer shared.dispatcher.Close()
 	shared.reader = videolog.NewReader(env.GetVideoEnvironment(), control)

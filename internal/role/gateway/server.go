@@ -146,6 +146,7 @@ func (s *server) buildRecordings() {
 		env: s.env, control: s.control, reader: s.reader, library: library, lists: s.lists, directory: s.directory,
 		recordings: s.recordings, alerts: s.alerts,
 	}).addRoutes(s.router)
+	newActivityService(s.env, s.control, s.streams).addRoutes(s.router)
 	s.live = &liveService{
 		env: s.env, config: s.config, control: s.control, relays: newLiveRelays(s.env, s.control, s.hub),
 		directory: s.directory, hub: s.hub, authorizer: s.authorizer,

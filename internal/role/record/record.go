@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	activitystore "github.com/faircam/faircam/internal/activity/store"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
@@ -45,6 +46,7 @@ type role struct {
 	follower       *retention.Follower
 	// Heartbeats start before these exist.
 	events   atomic.Pointer[eventstore.Store]
+	activity atomic.Pointer[activitystore.Store]
 	replica  atomic.Pointer[videolog.Replica]
 	repairer atomic.Pointer[repair.Repairer]
 }
@@ -102,6 +104,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 		MaxSnapshotBytes: min(summarizeDisks(r.store.GetStatus()).CapacityBytes/100, maxSnapshotBytes),
 	})
 	defer r.closeWithTimeout("event store", events)
+	r.startActivityStore(ctx, eventControl{control, r.follower})
 	viewcheck.Serve(r.env.Server, control, nil)
 	replica := videolog.NewReplica(r.env.GetVideoEnvironment(), control, r.store)
 	repairer := repair.New(r.env.Server, repair.Config{
@@ -133,7 +136,7 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	return nil
 }
 
-// eventControl makes events expire under the same settings as video.
+// eventControl makes events and the search index expire under the same settings as video.
 type eventControl struct {
 	*controlclient.Client
 	follower *retention.Follower

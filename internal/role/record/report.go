@@ -27,7 +27,7 @@ func (r *role) newReporter(ctx context.Context) func() cluster.NodeReport {
 		}
 		report.Repair, report.MeasuresBandwidth = r.getRepairReport(), r.config.DiskBandwidth == 0
 		return cluster.NodeReport{
-			Stopping: ctx.Err() != nil, Evacuated: events != nil && events.IsEvacuated(), Record: &report,
+			Stopping: ctx.Err() != nil, Evacuated: events != nil && events.IsEvacuated() && r.isActivityEvacuated(), Record: &report,
 		}
 	}
 }

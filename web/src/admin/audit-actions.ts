@@ -18,6 +18,7 @@ const ACTION_LABELS: Record<string, string> = {
   export_evidence_zip: 'Export signed evidence',
   export_case: 'Export signed evidence of several cameras',
   read_segment: 'Download segment',
+  view_activity: 'Search recorded video',
   view_snapshot: 'View alert snapshot',
   view_snapshot_frame: 'View alert thumbnail',
 };

@@ -69,6 +69,29 @@ export const queryTimeline = (id: string, interval: Interval) =>
     recorded_limit: MAX_RECORDED_INTERVALS,
   });
 
+/** Loads every page of a search. */
+export function queryActivity(id: string, interval: Interval, search: QueryParameters): Query<api.Activity> {
+  const path = encodePath`/cameras/${id}/activity`;
+  const parameters = { ...encodeInterval(interval), ...search, limit: MAX_PAGE_SIZE };
+  async function load(signal?: AbortSignal) {
+    const pages: api.Activity[] = [];
+    let cursor: string | undefined;
+    do {
+      pages.push(await queryJson<api.Activity>(path, { ...parameters, cursor }).load(signal));
+      cursor = pages.at(-1)?.next_cursor;
+    } while (cursor);
+    return {
+      items: pages.flatMap((page) => page.items),
+      unindexed: pages.flatMap((page) => page.unindexed),
+      unreachable_nodes: pages.find((page) => page.unreachable_nodes)?.unreachable_nodes,
+    };
+  }
+  return { key: buildUrl(path, parameters), load };
+}
+
+export const buildThumbnailUrl = (id: string, time: number) =>
+  buildUrl(encodePath`/cameras/${id}/thumbnail.jpg`, { time: encodeTime(time) });
+
 export const queryStatusHistory = (start: number, points: number) =>
   queryJson<api.Page<api.StatusSample>>('/status/history', { start: encodeTime(start), points });
 

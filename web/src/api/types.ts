@@ -3,6 +3,7 @@
 import type * as schema from './schema';
 
 export type {
+  Activity,
   AlertUpdate,
   ArmedPeriod,
   AuditEntry,

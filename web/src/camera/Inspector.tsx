@@ -2,6 +2,7 @@ import { useState } from 'preact/hooks';
 import { PRE_ROLL_MS } from '../alerts/playback-link';
 import { queryCamera } from '../api/queries';
 import { SECOND } from '../lib/time';
+import { SearchPanel } from '../search/SearchPanel';
 import { getCameraTitle } from '../state/directory';
 import { useQuery } from '../state/polling';
 import { listEvents } from '../timeline/entries';
@@ -16,7 +17,7 @@ import { ZonePanel } from '../zones/ZonePanel';
 import { CameraDetails } from './CameraDetails';
 import type { Workspace } from './workspace';
 
-const TABS = ['events', 'zones', 'status'] as const;
+const TABS = ['events', 'search', 'zones', 'status'] as const;
 const EVENT_ROW_HEIGHT = 48;
 
 interface InspectorProps {
@@ -32,11 +33,9 @@ export function Inspector({ workspace, track }: InspectorProps) {
       <div class="toolbar inspector-tabs">
         <SegmentedControl label="Camera information" options={TABS} value={tab} onChange={setTab} />
       </div>
-      {tab === 'events' ? (
-        <EventList workspace={workspace} track={track} />
-      ) : (
-        <CameraTab key={track.camera} track={track} tab={tab} />
-      )}
+      {tab === 'events' && <EventList workspace={workspace} track={track} />}
+      {tab === 'search' && <SearchPanel key={track.camera} workspace={workspace} camera={track.camera} />}
+      {(tab === 'zones' || tab === 'status') && <CameraTab key={track.camera} track={track} tab={tab} />}
     </Panel>
   );
 }

@@ -4,6 +4,7 @@ import { formatDateTime } from '../lib/format';
 import { isLiveSocketAvailable } from '../live/live-socket';
 import type { CameraPlayer } from '../player/camera-player';
 import type { Playhead } from '../player/playhead';
+import { RegionOverlay } from '../search/RegionOverlay';
 import { Button } from '../ui/Button';
 import { ZoneOverlay } from '../zones/ZoneOverlay';
 import { CameraTitle } from './CameraTitle';
@@ -46,6 +47,7 @@ export function VideoTile({ id, workspace, isFocused, onFocus, onClose }: VideoT
       <div class="video-frame">
         <canvas ref={canvasRef} />
         <ZoneOverlay camera={id} />
+        <RegionOverlay camera={id} />
       </div>
       {player && <TileOverlay id={id} player={player} workspace={workspace} />}
       <PlaybackLabel playhead={workspace.playhead} />

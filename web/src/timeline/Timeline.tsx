@@ -2,19 +2,23 @@ import './timeline.css';
 import type { Workspace } from '../camera/workspace';
 import { formatDateTime, formatDay } from '../lib/format';
 import { toPercent } from '../lib/math';
-import { containsTime, getDuration, getFraction, hasOverlap, type Interval } from '../lib/time';
+import { containsTime, getDuration, getFraction, hasOverlap, SECOND, type Interval } from '../lib/time';
+import { Thumbnail } from '../search/Thumbnail';
 import { currentTime } from '../state/clock';
 import { camerasById, getCameraName } from '../state/directory';
 import { useElementSize } from '../ui/use-element-size';
 import { listEvents } from './entries';
 import { EntrySummary } from './EntrySummary';
 import { computeTicks } from './ticks';
-import { positionInterval, TimelineTrack } from './TimelineTrack';
+import { TimelineTrack } from './TimelineTrack';
 import { getTimeAt, useGestures, type HoverPosition } from './use-gestures';
 import type { Track } from './use-tracks';
+import { positionInterval } from './viewport';
 
 const HOVER_RADIUS_PX = 5;
 const MAX_TOOLTIP_ENTRIES = 4;
+/** Nearby positions of the pointer share a request. */
+const THUMBNAIL_STEP_MS = 2 * SECOND;
 
 export function Timeline({ workspace, tracks }: { workspace: Workspace; tracks: Track[] }) {
   const { ref, width } = useElementSize();
@@ -94,6 +98,9 @@ function HoverTooltip({ hover, tracks, viewport, widthPx }: HoverTooltipProps) {
         <time>
           <strong>{formatDateTime(time)}</strong>
         </time>
+        {hover.camera && time < currentTime.value && (
+          <Thumbnail camera={hover.camera} time={Math.round(time / THUMBNAIL_STEP_MS) * THUMBNAIL_STEP_MS} />
+        )}
         {events.slice(0, MAX_TOOLTIP_ENTRIES).map((entry) => (
           <EntrySummary key={entry.key} entry={entry} />
         ))}

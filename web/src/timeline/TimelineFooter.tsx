@@ -15,7 +15,8 @@ export function TimelineFooter({ workspace }: { workspace: Workspace }) {
       <span class="timeline-legend">
         <i data-kind="recorded" /> Recorded <i data-kind="unverified" /> Unverified{' '}
         <i data-kind="gap" data-severity="danger" /> Gap <i data-kind="hold" /> Hold{' '}
-        <i data-kind="alert" data-severity="warning" /> Alert
+        <i data-kind="alert" data-severity="warning" /> Alert <i data-kind="activity" /> Activity{' '}
+        <i data-kind="unindexed" /> Not examined
       </span>
       <span class="grow truncate align-right">{!selection && 'Scroll to zoom, drag to pan, Shift-drag to select'}</span>
       {selection && (

@@ -1,15 +1,10 @@
-import { clamp, toPercent } from '../lib/math';
-import { getDuration, getFraction, type Interval } from '../lib/time';
+import { getDuration, type Interval } from '../lib/time';
+import { ActivityStrip } from './ActivityStrip';
 import { mergeEntries } from './entries';
 import type { Track } from './use-tracks';
+import { positionInterval, roundViewport } from './viewport';
 
 const RESOLUTION_PX = 3;
-
-/** Returns the CSS position of the visible part of interval. */
-export function positionInterval(interval: Interval, viewport: Interval) {
-  const left = clamp(getFraction(viewport, interval.start), 0, 1);
-  return { left: toPercent(left), width: toPercent(clamp(getFraction(viewport, interval.end), 0, 1) - left) };
-}
 
 interface TimelineTrackProps {
   track: Track;
@@ -32,6 +27,7 @@ export function TimelineTrack({ track, viewport, widthPx, now }: TimelineTrackPr
           {entry.kind === 'gap' && <span class="truncate">{entry.title}</span>}
         </div>
       ))}
+      <ActivityStrip camera={track.camera} loadedInterval={roundViewport(viewport)} viewport={viewport} now={now} />
     </div>
   );
 }

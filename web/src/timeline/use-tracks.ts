@@ -4,9 +4,10 @@ import { queryTimeline } from '../api/queries';
 import type { Timeline } from '../api/types';
 import { formatDateTime } from '../lib/format';
 import { clamp } from '../lib/math';
-import { getDuration, SECOND, type Interval } from '../lib/time';
+import { SECOND, type Interval } from '../lib/time';
 import { useQuery } from '../state/polling';
 import { convertTimeline, type TimelineEntry } from './entries';
+import { getLoadStep, roundViewport } from './viewport';
 
 /** One camera's row of the timeline. */
 export interface Track {
@@ -33,11 +34,11 @@ async function loadTrack(camera: string, interval: Interval, signal?: AbortSigna
   }
 }
 
-/** Polls the cameras' timelines. The interval is viewport rounded outward, so small movements send no request. */
+/** Polls the cameras' timelines.  */
 export function useTracks(cameras: string[], viewport: ReadonlySignal<Interval>): Track[] {
-  const step = useComputed(() => 2 ** Math.floor(Math.log2(getDuration(viewport.value) / 2)));
-  const start = useComputed(() => Math.floor(viewport.value.start / step.value) * step.value).value;
-  const end = useComputed(() => Math.ceil(viewport.value.end / step.value) * step.value).value;
+  const step = useComputed(() => getLoadStep(viewport.value));
+  const start = useComputed(() => roundViewport(viewport.value).start).value;
+  const end = useComputed(() => roundViewport(viewport.value).end).value;
   const load = (signal?: AbortSignal) =>
     Promise.all(cameras.map((camera) => loadTrack(camera, { start, end }, signal)));
   const { data } = useQuery(

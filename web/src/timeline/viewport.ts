@@ -1,5 +1,5 @@
 /** The interval that the timeline shows. */
-import { clamp } from '../lib/math';
+import { clamp, toPercent } from '../lib/math';
 import { containsTime, DAY, getDuration, getFraction, HOUR, SECOND, type Interval } from '../lib/time';
 
 export const MIN_SPAN_MS = 20 * SECOND;
@@ -33,4 +33,19 @@ export function followTime(viewport: Interval, time: number, now: number): Inter
   const span = getDuration(viewport);
   const isAtEdge = Math.abs(viewport.end - time) < getMargin(span) / 2;
   return isAtEdge ? panViewport(viewport, span / 2, now) : viewport;
+}
+
+/** Returns the CSS position of the visible part of interval. */
+export function positionInterval(interval: Interval, viewport: Interval) {
+  const left = clamp(getFraction(viewport, interval.start), 0, 1);
+  return { left: toPercent(left), width: toPercent(clamp(getFraction(viewport, interval.end), 0, 1) - left) };
+}
+
+/** Returns a power of two that is a quarter to a half of the viewport's duration. */
+export const getLoadStep = (viewport: Interval) => 2 ** Math.floor(Math.log2(getDuration(viewport) / 2));
+
+/** Rounds viewport outward, so that small movements need no new data. */
+export function roundViewport(viewport: Interval): Interval {
+  const step = getLoadStep(viewport);
+  return { start: Math.floor(viewport.start / step) * step, end: Math.ceil(viewport.end / step) * step };
 }

@@ -1,6 +1,6 @@
 import type { TargetedPointerEvent } from 'preact';
 import { useRef } from 'preact/hooks';
-import type { Point } from '../api/types';
+import { getFramePoint } from '../lib/frame-point';
 import {
   closePath,
   extendPath,
@@ -15,11 +15,6 @@ import {
 import { positionPoint, ZoneShapes } from './ZoneShapes';
 
 type EditorPointerEvent = TargetedPointerEvent<HTMLDivElement>;
-
-function getFramePoint(event: EditorPointerEvent): Point {
-  const bounds = event.currentTarget.getBoundingClientRect();
-  return [(event.clientX - bounds.left) / bounds.width, (event.clientY - bounds.top) / bounds.height];
-}
 
 /** The drawing surface over the video. */
 export function ZoneEditor({ draft, onChange }: { draft: ZoneDraft; onChange: (draft: ZoneDraft) => void }) {

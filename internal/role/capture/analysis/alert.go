@@ -57,6 +57,7 @@ func (l *Lane) applyDetections(frame analysisFrame, detections []detector.Detect
 		l.alerts.interruptedAt = l.newestAnalyzed
 	}
 	l.newestAnalyzed = frame.time
+	l.indexDetections(frame, detections)
 	l.extendStays()
 	for _, track := range entered {
 		held := l.makeAlert(l.tracker, track)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/faircam/faircam/internal/activity"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/base/tick"
@@ -60,6 +61,7 @@ type Config struct {
 	CoreCount int // for decoding
 	// ScenePath is the file of the scene copies, or "".
 	ScenePath string
+	Index     *activity.Writer // or nil
 }
 
 // Dispatcher shares the decoders and the detect nodes among the lanes of one capture node.
@@ -128,7 +130,7 @@ func NewDispatcher(config Config, control Control, publisher Publisher) *Dispatc
 // OpenLane starts analyzing a camera. It does not block.
 func (d *Dispatcher) OpenLane(camera cluster.Camera) *Lane {
 	lane := &Lane{dispatcher: d, sampler: newSampler(camera.ID), skipCounts: map[string]uint64{}}
-	lane.pictures.lane = lane
+	lane.pictures.lane, lane.index = lane, d.config.Index.OpenBuilder(camera.ID)
 	lane.alerts = alertState{
 		openedAt: d.config.Clock.Now(), peers: map[string]*peerState{}, openStays: map[string]tracking.Stay{},
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/faircam/faircam/internal/activity"
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -55,6 +56,7 @@ type Lane struct {
 	dispatcher    *Dispatcher
 	stream        atomic.Pointer[decode.Stream] // nil for a method that takes compressed frames
 	pictures      pictureSink
+	index         *activity.Builder // or nil
 	timeErrors    timeErrorHistory
 	receivedCount atomic.Uint64
 	receivedAt    atomic.Int64 // of the last frame, or when the lane was opened; see readMonotonicTime
@@ -88,6 +90,7 @@ type Lane struct {
 	resumedAt     time.Time // when the first frame after the last outage arrived
 	dispatchedAt  time.Time
 	planner       *mosaic.Planner
+	watchedCells  activity.Grid
 	sceneCopy     sceneCopyState
 	blindCause    cluster.BlindCause // as of the last picture
 
@@ -170,7 +173,7 @@ func (l *Lane) Update(camera cluster.Camera) {
 	if restarts {
 		l.leavePool()
 		l.tracker, l.lastResultID = tracking.NewTracker(tracking.MakeConfig(next)), d.lastRequestID
-		l.planner = mosaic.NewPlanner(upright.Zones)
+		l.planner, l.watchedCells = mosaic.NewPlanner(upright.Zones), makeWatchedCells(next)
 		if next.Detector.UsesDetectNode() {
 			l.pool = d.getPool(next.Detector)
 			l.pool.laneCounts[camera.ID]++
@@ -207,6 +210,7 @@ func (l *Lane) Close() {
 	if !l.closed {
 		l.leavePool()
 		l.closeAlerts()
+		l.index.Close()
 		if hasScene {
 			d.closedScenes[l.camera.ID] = retainedScene{lastScene, l.camera.LastMove, time.Now().Add(sceneRetention)}
 		}

@@ -94,8 +94,13 @@ func (s *pictureSink) HasChanged(picture detector.Picture) bool {
 func (s *pictureSink) Emit(captureTime clock.Time, picture detector.Picture, isGuaranteed bool) detector.Demand {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isGuaranteed {
+		s.indexThumbnail(captureTime, picture)
+	}
 	picture = picture.RotateInto(&s.uprightData, s.spec.Detection.Rotation.Invert())
+	isFirst := !s.changes.HasReference(picture.Size)
 	blindCause, regions := s.checkBlindness(captureTime, picture), s.changes.ObservePicture(picture)
+	s.indexPicture(captureTime, regions, picture.Size, isFirst, blindCause)
 	background := s.background
 	var detections []detector.Detection
 	switch s.spec.Detector {
