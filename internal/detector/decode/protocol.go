@@ -21,8 +21,6 @@ type Request struct {
 	// NeedsPicture asks for the last picture that the decoder outputs during the request.
 	NeedsPicture   bool     `cbor:"6,keyasint,omitempty"`
 	ClosedDecoders []uint64 `cbor:"8,keyasint,omitempty"`
-	// SkipsLoopFilter leaves the predicted frames without deblocking.
-	SkipsLoopFilter bool `cbor:"9,keyasint,omitempty"`
 }
 
 // RequestFrame describes one frame of a Request.

@@ -40,9 +40,6 @@ type Options struct {
 	Weight        int
 	SamplingPhase time.Duration // of detector.StartsSlot, until the first keyframe
 	Sink          detector.Sink
-	// AcceptsBlocking lets the spare samples of a short group of pictures have blocking artifacts. Their error ends at the
-	// next keyframe, which is exact.
-	AcceptsBlocking bool
 }
 
 type queuedFrame struct {
@@ -142,11 +139,11 @@ func (s *Stream) GetGuaranteedLoad() float64 {
 	}
 }
 
-// Configure changes those two Options.
-func (s *Stream) Configure(weight int, acceptsBlocking bool) {
+// SetWeight changes Options.Weight.
+func (s *Stream) SetWeight(weight int) {
 	s.stage.mutex.Lock()
 	defer s.stage.mutex.Unlock()
-	s.options.Weight, s.options.AcceptsBlocking = weight, acceptsBlocking
+	s.options.Weight = weight
 	if s.worker != nil {
 		s.configureFlows()
 	}

@@ -106,10 +106,7 @@ func (s *Stream) takeFrames(target int) *job {
 	}
 	first := &s.frames[s.findFrame((*queuedFrame).isWaitingSample)]
 	next := &job{
-		request: Request{
-			Decoder: s.decoderID, Width: s.pictureSize.X, Height: s.pictureSize.Y,
-			SkipsLoopFilter: s.options.AcceptsBlocking && s.usesKeyframes(),
-		},
+		request: Request{Decoder: s.decoderID, Width: s.pictureSize.X, Height: s.pictureSize.Y},
 		isProbe: start == target && first != &s.frames[target] && s.demand == detector.DemandOnChange && !s.isRequested(first),
 	}
 	end := min(target+1, start+max(int(quantum/max(s.frameCost, 1)), 1))

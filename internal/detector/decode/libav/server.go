@@ -27,7 +27,6 @@ type decoder struct {
 	codec           media.Codec
 	context, scaler uintptr
 	conversion      conversion // of scaler
-	skipsLoopFilter bool
 }
 
 // conversion identifies a scaler. sws_getCachedContext cannot do that for full-range video, whose format it rewrites.
@@ -98,10 +97,6 @@ func (s *server) decodeFrames(request decode.Request, payload []byte) (reply dec
 	active, err := s.getDecoder(request.Decoder, request.Codec)
 	if err != nil {
 		return decode.Reply{Error: err.Error()}, nil
-	}
-	if active.skipsLoopFilter != request.SkipsLoopFilter {
-		active.skipsLoopFilter = request.SkipsLoopFilter
-		s.setOption(active.context, "skip_loop_filter", map[bool]string{false: "default", true: "nokey"}[active.skipsLoopFilter], 0)
 	}
 	hasPicture := false
 	for _, input := range request.Frames {

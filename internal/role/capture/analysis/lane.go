@@ -236,16 +236,14 @@ func makeUpright(spec cluster.CameraSpec) cluster.CameraSpec {
 
 // configureStream keeps an existing decoder, which would otherwise wait for a keyframe.
 func (l *Lane) configureStream(cameraID string, spec *cluster.CameraSpec) {
-	acceptsBlocking := spec.Detector == cluster.DetectorInference
 	switch stream := l.stream.Load(); {
 	case stream == nil && isDecoded(spec.Detector):
 		l.stream.Store(l.dispatcher.decoding.Open(decode.Options{
 			Camera: cameraID, Weight: spec.Priority.Weight(), SamplingPhase: l.sampler.phase, Sink: &l.pictures,
-			AcceptsBlocking: acceptsBlocking,
 		}))
 	case stream == nil:
 	case isDecoded(spec.Detector):
-		stream.Configure(spec.Priority.Weight(), acceptsBlocking)
+		stream.SetWeight(spec.Priority.Weight())
 	default:
 		l.stream.Store(nil)
 		l.dispatcher.group.Go(stream.Close) // It can wait for a call to Emit, which needs l.pictures.mutex.
