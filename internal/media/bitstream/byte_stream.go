@@ -29,7 +29,7 @@ func CutNALUnit(codec media.Codec, data []byte) (nalUnit, rest []byte) {
 	if GetKind(codec, data[0]) == KindSEI {
 		offset = findSEIEnd(codec, data)
 	}
-	index := bytes.Index(data[offset:], startCode)
+	index := findEscapeSequence(data[offset:], startCode)
 	if end := offset + index; index >= 0 {
 		if rest = data[end+len(startCode):]; mayFollow(codec, data, rest) {
 			return bytes.TrimRight(data[:end], "\x00"), rest
@@ -68,7 +68,7 @@ func findSEIEnd(codec media.Codec, data []byte) int {
 		for size > 0 && offset < len(data) {
 			// size excludes the emulation prevention bytes, whose two zeros can precede offset.
 			end := min(offset+size, len(data))
-			size += bytes.Count(data[offset-2:end], emulationPrevention) - (end - offset)
+			size += countEscapeSequences(data[offset-2:end], emulationPrevention) - (end - offset)
 			offset = end
 		}
 		if size > 0 {
