@@ -49,8 +49,8 @@ type Feed struct {
 
 	mutex            sync.Mutex
 	sources          map[string]*source
-	recent           []recentEvent               // in delivery order
-	recentAlerts     map[string][]*cluster.Event // those of recent, by camera
+	recent           []recentEvent                    // in delivery order
+	recentAlerts     map[alertBucket][]*cluster.Event // those of recent, in its order
 	recentIdentities map[eventlog.Identity]*recentIdentity
 	deliveryCount    uint64 // of distinct events
 	subscriptions    map[*Subscription]struct{}
@@ -67,7 +67,7 @@ type Feed struct {
 func New(env eventlog.Environment, membership eventlog.Membership) *Feed {
 	f := &Feed{
 		env: env, membership: membership, client: eventlog.NewClient(env.Client, membership),
-		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), recentAlerts: map[string][]*cluster.Event{},
+		startTime: env.Clock.Now(), writeBackReady: make(chan struct{}, 1), recentAlerts: map[alertBucket][]*cluster.Event{},
 		sources: map[string]*source{}, recentIdentities: map[eventlog.Identity]*recentIdentity{},
 		subscriptions: map[*Subscription]struct{}{},
 		selection:     cameraSelection{replaced: make(chan struct{})},

@@ -31,6 +31,16 @@ type recentIdentity struct {
 	records        []sourcePosition
 }
 
+// alertBucket is one camera's interval of cluster.MaxMatchDistance. An alert's matches are in its bucket or an adjacent one.
+type alertBucket struct {
+	camera string
+	index  clock.Time
+}
+
+func getAlertBucket(alert *cluster.Event) alertBucket {
+	return alertBucket{alert.Camera, alert.Time / clock.Time(cluster.MaxMatchDistance)}
+}
+
 type sourcePosition struct {
 	source   *source
 	position clock.Time
@@ -64,8 +74,8 @@ func (f *Feed) deliverRecord(source *source, delivered eventlog.Record) bool {
 		f.deliveryCount++
 		identity = &recentIdentity{deliveryNumber: f.deliveryCount}
 		f.recentIdentities[eventlog.GetIdentity(event)] = identity
-		if event.Alert != nil {
-			f.recentAlerts[event.Camera] = append(f.recentAlerts[event.Camera], event)
+		if bucket := getAlertBucket(event); event.Alert != nil {
+			f.recentAlerts[bucket] = append(f.recentAlerts[bucket], event)
 		}
 	case slices.Contains(identity.records, position):
 		return false
@@ -92,9 +102,9 @@ func (f *Feed) evictOldestRecord() {
 	if oldest.identity.records = oldest.identity.records[1:]; len(oldest.identity.records) == 0 {
 		delete(f.recentIdentities, eventlog.GetIdentity(event))
 	}
-	if event.Alert != nil && !oldest.isCopy {
-		if f.recentAlerts[event.Camera] = f.recentAlerts[event.Camera][1:]; len(f.recentAlerts[event.Camera]) == 0 {
-			delete(f.recentAlerts, event.Camera)
+	if bucket := getAlertBucket(event); event.Alert != nil && !oldest.isCopy {
+		if f.recentAlerts[bucket] = f.recentAlerts[bucket][1:]; len(f.recentAlerts[bucket]) == 0 {
+			delete(f.recentAlerts, bucket)
 		}
 	}
 }
@@ -112,9 +122,7 @@ func (f *Feed) offerRecentEvents(subscription *Subscription, ranges map[string]e
 
 // ListMatches returns the IDs of the recently delivered alerts that match alert by onset, and only by position.
 func (f *Feed) ListMatches(alert *cluster.Event) (onsetMatchIDs, positionMatchIDs []string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, candidate := range f.recentAlerts[alert.Camera] {
+	for _, candidate := range f.listNearbyAlerts(alert) {
 		if cluster.MatchOnsets(alert, candidate) {
 			onsetMatchIDs = append(onsetMatchIDs, candidate.ID)
 		} else if cluster.MatchPositions(alert, candidate) {
@@ -122,6 +130,17 @@ func (f *Feed) ListMatches(alert *cluster.Event) (onsetMatchIDs, positionMatchID
 		}
 	}
 	return onsetMatchIDs, positionMatchIDs
+}
+
+// listNearbyAlerts returns the recent alerts that can match alert. Their number does not grow with a camera's backlog.
+func (f *Feed) listNearbyAlerts(alert *cluster.Event) (alerts []*cluster.Event) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	own := getAlertBucket(alert)
+	for index := own.index - 1; index <= own.index+1; index++ {
+		alerts = append(alerts, f.recentAlerts[alertBucket{own.camera, index}]...)
+	}
+	return alerts
 }
 
 // HasDelivered reports whether a record of event is in memory.

@@ -67,3 +67,19 @@ func TestCopyOfAnEventReachesOnlyTheCursorsThatMayLackIt(t *testing.T) {
 	}
 	require.Empty(t, drainIDs(t, resume(start+3)))
 }
+
+func TestMatchesOfAnAlertAreSearchedOnlyNearItsTime(t *testing.T) {
+	t.Parallel()
+	feed := newTestCluster(t, 3).startFeed("gateway-0")
+	records := make([]eventlog.Record, maxRecentEvents+100)
+	for index := range records {
+		records[index] = makeRecord("capture-0", strconv.Itoa(index), clock.Time(index+1))
+		records[index].Event.Time = clock.Time(index) * clock.Time(time.Second)
+		records[index].Event.Alert.SameAs = "1000"
+	}
+	feed.deliverRecords(records...)
+	onsetMatchIDs, _ := feed.ListMatches(&records[1000].Event)
+	require.Equal(t, []string{"995", "996", "997", "998", "999", "1001", "1002", "1003", "1004", "1005"}, onsetMatchIDs)
+	require.Len(t, feed.listNearbyAlerts(&records[1000].Event), 15)
+	require.Empty(t, feed.listNearbyAlerts(&records[50].Event), "they are evicted")
+}

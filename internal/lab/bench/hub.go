@@ -184,7 +184,7 @@ func (r *coordinator) listHubReaders(plan *scenario.Plan) (readers []*shard) {
 		own := &scenario.Plan{Scenario: r.plan.Scenario, Steps: []scenario.Step{step}}
 		own.Scenario.Readers.Playbacks = 0
 		for index, cell := range plan.Cells {
-			if step.Hub && step.Cells.Contains(index) {
+			if step.Hub && step.Cells.Contains(index, len(plan.Cells)) {
 				own.Cameras = append(own.Cameras, cell.Cameras...)
 			}
 		}

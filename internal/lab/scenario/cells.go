@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -26,15 +28,17 @@ type Cells struct {
 	Hub Cluster `yaml:"hub"`
 }
 
-// CellSelector chooses Count consecutive cells from the index First. Without Count it chooses all from there.
+// CellSelector chooses consecutive cells from the index First: Count of them, or Share of all cells, or else the rest.
 type CellSelector struct {
-	First int `yaml:"first"`
-	Count int `yaml:"count"`
+	First int     `yaml:"first"`
+	Count int     `yaml:"count"`
+	Share float64 `yaml:"share"`
 }
 
-// Contains reports whether the selector chooses the cell with index.
-func (s CellSelector) Contains(index int) bool {
-	return s.First <= index && (s.Count == 0 || index < s.First+s.Count)
+// Contains reports whether the selector chooses the cell with index, of cellCount cells.
+func (s CellSelector) Contains(index, cellCount int) bool {
+	count := cmp.Or(s.Count, int(math.Ceil(s.Share*float64(cellCount)-1e-9)), cellCount)
+	return s.First <= index && index < s.First+count
 }
 
 // expandCells gives a plan with cells those of its hub and of each cell. All have the same steps, of which those that
@@ -53,7 +57,7 @@ func (p *Plan) expandCells(entries []Entry) {
 			Scenario: s, CellName: name, Nodes: listNodes(s.Cluster.Machines), Cameras: GenerateCameras(s, name+".cam", s.Cameras.Count),
 		}
 		cell.addSteps(entries)
-		cell.keepSteps(func(step Step) bool { return !step.Hub && step.Cells.Contains(index) })
+		cell.keepSteps(func(step Step) bool { return !step.Hub && step.Cells.Contains(index, count) })
 		cell.qualifyNames()
 		p.Cells, p.Cameras = append(p.Cells, cell), append(p.Cameras, cell.Cameras...)
 	}
@@ -122,6 +126,7 @@ func checkCellEntry(l *errorList, prefix string, e Entry, cellCount int) {
 		l.addf("%sexternal is true, but the run starts its cells itself: remove external, or set hub", prefix)
 	default:
 		checkRange(l, prefix+"cells.first", e.Cells.First, 0, cellCount-1)
+		checkRange(l, prefix+"cells.share", e.Cells.Share, 0, 1)
 		checkRange(l, prefix+"cells.count", e.Cells.Count, 0, cellCount-e.Cells.First)
 	}
 }

@@ -34,6 +34,8 @@ const (
 	superviseInterval = 250 * time.Millisecond
 	// maxConcurrentReplays bounds the exports that read the hub's stored events at once, as after a restart.
 	maxConcurrentReplays = 4
+	// backlogBurstDuration lets a backlog keep its rate although timers are late and it waits for each batch's writes.
+	backlogBurstDuration = 100 * time.Millisecond
 )
 
 // Options is what a Service needs from its gateway.
@@ -85,7 +87,7 @@ type linkSet struct {
 func NewService(options Options) *Service {
 	s := &Service{
 		env: options.Env, control: options.Control, feed: options.Feed, publisher: options.Publisher, auth: options.Auth,
-		backlogLimiter: rate.NewLimiter(rate.Limit(options.BacklogRate), 1),
+		backlogLimiter: rate.NewLimiter(rate.Limit(options.BacklogRate), 1+int(options.BacklogRate*backlogBurstDuration.Seconds())),
 		replaySlots:    semaphore.NewWeighted(maxConcurrentReplays),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())
