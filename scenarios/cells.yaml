@@ -3,7 +3,7 @@ description: >
   them loses a machine meanwhile, and another returns with the alerts of 72 hours. While those drain, video fills a
   fourth station's thin link, and a centre loses power. A cut exempts no camera.
 seed: 1
-duration: 200s
+duration: 210s
 cells:
   count: 6
   link_delay: 20ms

@@ -2,7 +2,10 @@
 package version
 
 import (
+	"fmt"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"sync"
 )
 
@@ -19,3 +22,15 @@ var Get = sync.OnceValue(func() string {
 	}
 	return "development"
 })
+
+// IsOlder compares the MAJOR.MINOR.PATCH of two results of Get. It is false unless both have one.
+func IsOlder(first, second string) bool {
+	var numbers [2][3]uint64
+	for index, text := range []string{first, second} {
+		parsed := &numbers[index]
+		if _, err := fmt.Sscanf(strings.TrimPrefix(text, "v"), "%d.%d.%d", &parsed[0], &parsed[1], &parsed[2]); err != nil {
+			return false
+		}
+	}
+	return slices.Compare(numbers[0][:], numbers[1][:]) < 0
+}

@@ -91,6 +91,7 @@ func (p *process) openEnv(config Config, credentials *pki.Credentials, logger *s
 	env.Client = rpc.NewClient(tlsConfig, env.Partition)
 	env.Client.Revocations, env.Client.LocalServers = &env.Server.Revocations, &p.servers
 	p.servers.Add(env.Config.Advertise, env.Server)
+	registerRevocationSigner(env)
 	registerClockFault(env)
 	RegisterFault(env, PartitionFault, func(rules rpc.PartitionRules) error {
 		env.Partition.SetRules(rules)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"maps"
 	"sync"
 
 	"github.com/faircam/faircam/internal/cluster"
@@ -40,6 +41,13 @@ func (r *Revocations) Revoke(nodeName string, minCredentialVersion pki.Credentia
 	}
 	r.minCredentialVersions[nodeName] = minCredentialVersion
 	r.closeRefusedConnections()
+}
+
+// CopyVersions returns the lowest valid credential version of each revoked node name.
+func (r *Revocations) CopyVersions() map[string]pki.CredentialVersion {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.minCredentialVersions)
 }
 
 // Suspend refuses every certificate below minCredentialVersion until the next call, and closes its connections. It exempts

@@ -22,9 +22,12 @@ const (
 )
 
 const (
-	// A hub must report a cut after cutDetectionTime, and deliver new alerts from reconnectionTime after it.
+	// A hub must report a cut after cutDetectionTime, and deliver new alerts from reconnectionTime after it. That covers
+	// the rest of a failing handshake (2 s), the longest backoff (3 s), a new handshake and a poll of the peers (1 s).
 	cutDetectionTime = 6 * time.Second
-	reconnectionTime = 5 * time.Second
+	reconnectionTime = 7 * time.Second
+	// maxCellListGap is the longest time without a list of cells, which lets the observer pass several failed gateways.
+	maxCellListGap = 10 * time.Second
 )
 
 // Cell is the verdict on one cell, and what the hub's verdict needs from it.
@@ -256,6 +259,13 @@ func (h *hubEvaluation) evaluateLatency(camera string, onset time.Duration, aler
 func (h *hubEvaluation) evaluateCellStates() {
 	for name, cell := range h.cells {
 		states, cuts := h.hub.CellStates[name], cell.listCuts()
+		var listedAt time.Duration
+		for _, state := range append(slices.Clip(states), CellState{Interval: h.run}) {
+			if state.End-listedAt > maxCellListGap {
+				h.addViolation(NewViolation(WrongCellState, "", listedAt, "no gateway of the hub listed %s for %v", name, state.End-listedAt))
+			}
+			listedAt = state.End
+		}
 		for index, state := range states {
 			isCut := slices.ContainsFunc(cuts, func(cut Interval) bool {
 				return cut.Start+cutDetectionTime <= state.Start && state.End < cut.End

@@ -95,6 +95,7 @@ func TestHubViolations(t *testing.T) {
 		"complete too early":    {afterCut(func(r *hubRun) { r.deliverAt(55 * time.Second) }), []Kind{WrongCompletionTime}},
 		"cut is not reported":   {afterCut(func(r *hubRun) { r.setStates(24, 27, api.CellConnected) }), []Kind{WrongCellState}},
 		"unreachable, not cut":  {func(r *hubRun) { r.setStates(10, 11, api.CellUnreachable) }, []Kind{WrongCellState}},
+		"no list":               {func(r *hubRun) { r.hub.CellStates["north"] = r.hub.CellStates["north"][:45] }, []Kind{WrongCellState}},
 		"behind at the end":     {func(r *hubRun) { r.setStates(55, 61, api.CellCatchingUp) }, []Kind{WrongCellState}},
 		"video lost in the cut": {afterCut(func(r *hubRun) { r.addGap(22, 25, cluster.CauseCaptureFailover) }), []Kind{FramesLost}},
 		"late locally in the cut": {afterCut(func(r *hubRun) {

@@ -14,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
-const cellPollInterval = 500 * time.Millisecond
+const cellPollInterval, cellPollTimeout = 500 * time.Millisecond, 2 * time.Second
 
 // HubObservations is what a hub's API and its webhook showed during a run.
 type HubObservations struct {
@@ -73,11 +73,15 @@ func (w *Webhook) CopyReceipts() map[string]time.Time {
 
 // ObserveHub runs the consumers of config, which has no cameras, and follows the named cells until the run is over.
 func ObserveHub(ctx context.Context, config Config, cellNames []string, webhook *Webhook) (*HubObservations, error) {
+	client, err := config.Gateways.NewFailoverClient(0)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
 	o := NewObserver(config)
 	hub := &HubObservations{WebhookReceipts: map[string]time.Duration{}}
 	var polls sync.WaitGroup
-	polls.Go(func() { hub.CellStates = o.pollCellStates(ctx, cellNames) })
-	var err error
+	polls.Go(func() { hub.CellStates = o.pollCellStates(ctx, client, cellNames) })
 	hub.Feed, err = o.Run(ctx)
 	if polls.Wait(); err != nil {
 		return nil, err
@@ -85,11 +89,6 @@ func ObserveHub(ctx context.Context, config Config, cellNames []string, webhook 
 	for id, receivedAt := range webhook.CopyReceipts() {
 		hub.WebhookReceipts[id] = receivedAt.Sub(config.Start)
 	}
-	client, err := config.Gateways.NewFailoverClient(0)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
 	alerts, err := client.ListAlerts(ctx, "", config.ClusterStart.Add(-scenario.BacklogSpan-time.Hour), time.Time{})
 	if err != nil {
 		return nil, fmt.Errorf("list the hub's alerts: %w", err)
@@ -100,15 +99,18 @@ func ObserveHub(ctx context.Context, config Config, cellNames []string, webhook 
 	return hub, nil
 }
 
-// pollCellStates gives a cell that a list lacks an empty state.
-func (o *Observer) pollCellStates(ctx context.Context, cellNames []string) map[string][]CellState {
+// pollCellStates stays with a gateway until it fails. It gives a cell that a list lacks an empty state.
+func (o *Observer) pollCellStates(ctx context.Context, client *apiclient.Client, cellNames []string) map[string][]CellState {
 	states := map[string][]CellState{}
 	for next := time.Duration(0); next <= o.config.Duration && o.sleepUntil(ctx, next); next = o.getElapsed() + cellPollInterval {
 		requestedAt := o.getElapsed()
-		cells, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Cell, error) {
-			return client.ListCells(ctx)
-		})
-		if err != nil {
+		requestContext, cancel := context.WithTimeout(ctx, cellPollTimeout)
+		gatewayURL := client.GetURL()
+		cells, err := client.ListCells(requestContext)
+		if cancel(); err != nil {
+			if client.GetURL() == gatewayURL {
+				client.UseNextGateway()
+			}
 			o.countRetry("list cells", err)
 			continue
 		}

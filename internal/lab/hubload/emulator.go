@@ -24,7 +24,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
-// emulatedCell accepts any secret. Its cursor is the number of events that a stream has passed.
+// emulatedCell accepts any caller. Its cursor is the number of events that a stream has passed.
 type emulatedCell struct {
 	name      string
 	token     string

@@ -14,7 +14,7 @@ import (
 const hubPortOffset = 4
 
 // openHubListener opens the address at which a cell's hub calls this gateway, and returns the address to advertise. It
-// always has the node's certificate, against which the hub verifies the cell.
+// always has the node's certificate, against which the hub verifies the cell. Package cell checks the hub's key.
 func openHubListener(env *node.Env, config Config) (_ net.Listener, advertised string, _ error) {
 	address := config.HubListen
 	if address == "" {
@@ -40,7 +40,7 @@ func openHubListener(env *node.Env, config Config) (_ net.Listener, advertised s
 		advertised = net.JoinHostPort(host, strconv.Itoa(bound.Port))
 	}
 	env.Logger.Info("serving the hub", "address", bound.String())
-	tlsConfig := &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS13}
+	tlsConfig := &tls.Config{Certificates: []tls.Certificate{certificate}, ClientAuth: tls.RequestClientCert, MinVersion: tls.VersionTLS13}
 	return tls.NewListener(listener, tlsConfig), cmp.Or(config.HubAdvertise, advertised), nil
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
-// A hub forwards a call of the public API under its own path, with its secret in place of the caller's credential.
+// A hub forwards a call of the public API under its own path, without the caller's credential.
 const (
 	// CallerHeader has the Caller of a forwarded call.
 	CallerHeader = "Faircam-Principal"

@@ -1,8 +1,8 @@
 // Package federation is the protocol between a hub and its cells. Package cell serves it, and package hub calls it.
 //
 // A cell is an ordinary cluster whose root certificate has a name. The hub opens every connection, over TLS that it
-// verifies against that certificate, and presents a secret of which the cell stores the hash. A cell therefore has
-// nothing that the hub or another cell accepts, and the hub treats all that a cell sends as untrusted input.
+// verifies against that certificate, and proves that it has the key which the cell has pinned. A cell therefore gets
+// nothing that it, the hub or another cell accepts, and the hub treats all that a cell sends as untrusted input.
 // journal/cells-and-hub.md has the invariants.
 package federation
 
@@ -24,11 +24,12 @@ import (
 
 // Each path takes a POST whose body is one message. An error reply is an api.Problem.
 const (
-	EnrollPath  = "/federation/v1/enroll"  // Enrollment to EnrollmentResult, with a token's secret
-	SummaryPath = "/federation/v1/summary" // SummaryRequest to Summary
-	FollowPath  = "/federation/v1/follow"  // FollowRequest to a stream of Batch
-	UsersPath   = "/federation/v1/users"   // UserSet to nothing, once it is applied
-	UpdatePath  = "/federation/v1/update"  // Batch of alert updates to nothing, once they are stored
+	EnrollPath      = "/federation/v1/enroll"      // an empty struct to EnrollmentResult; a token's secret pins the caller's key
+	SummaryPath     = "/federation/v1/summary"     // SummaryRequest to Summary
+	FollowPath      = "/federation/v1/follow"      // FollowRequest to a stream of Batch
+	UsersPath       = "/federation/v1/users"       // UserSet to nothing, once it is applied
+	UpdatePath      = "/federation/v1/update"      // Batch of alert updates to nothing, once they are stored
+	RevocationsPath = "/federation/v1/revocations" // an empty struct to a list of pki.RevocationList
 )
 
 // TimeHeader has the cell's time during a request, in Unix nanoseconds.
@@ -45,13 +46,7 @@ const (
 	MaxAddressCount = 16
 )
 
-// Enrollment makes the caller the cell's only hub.
-type Enrollment struct {
-	// SecretHash is the SHA-256 of the secret of all further requests.
-	SecretHash []byte `cbor:"SecretHash"`
-}
-
-// EnrollmentResult is the reply to an Enrollment.
+// EnrollmentResult is the reply to the cell's only hub.
 type EnrollmentResult struct {
 	// Since is the cell's time at the creation of the token, from which the hub copies events.
 	Since clock.Time `cbor:"Since"`
@@ -78,6 +73,8 @@ type Summary struct {
 	Load []byte `cbor:"Load,omitempty"`
 	// UsersDigest is that of the last UserSet, or empty if the cell's users have changed since.
 	UsersDigest string `cbor:"UsersDigest,omitempty"`
+	// MachineCount is the lower of the numbers of control and of record machines. Version does not cover it.
+	MachineCount int `cbor:"MachineCount,omitempty"`
 	// TimeZones has those of the sites, by site.
 	TimeZones map[string]string `cbor:"TimeZones,omitempty"`
 	// Cameras is omitted if DirectoryVersion is the requested one.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
 	"net/http"
@@ -27,8 +26,8 @@ const (
 // hubAccess is the one document of controlclient.HubAccessKind. A new token leaves the enrolled hub's access as it is,
 // until a hub uses that token.
 type hubAccess struct {
-	// SecretHash is that of the enrolled hub, or empty.
-	SecretHash []byte `cbor:"SecretHash,omitempty"`
+	// KeyHash is that of the public key in the enrolled hub's client certificate, or empty.
+	KeyHash []byte `cbor:"KeyHash,omitempty"`
 	// TokenHash is that of the secret in the latest token.
 	TokenHash      []byte     `cbor:"TokenHash,omitempty"`
 	TokenCreatedAt clock.Time `cbor:"TokenCreatedAt,omitempty"`
@@ -40,10 +39,10 @@ type hubAccess struct {
 	StoredUsersDigest string `cbor:"StoredUsersDigest,omitempty"`
 }
 
-// enrolledHub is the access of one secret.
+// enrolledHub is the access of one key.
 type enrolledHub struct {
-	secretHash []byte
-	// lifetime ends when the secret is revoked or replaced.
+	keyHash []byte
+	// lifetime ends when the key is revoked or replaced.
 	lifetime context.Context
 	revoke   context.CancelFunc
 }
@@ -52,6 +51,18 @@ func isSameHash(a, b []byte) bool { return subtle.ConstantTimeCompare(a, b) == 1
 
 func hashBearerSecret(request *http.Request) []byte {
 	return federation.HashSecret(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+}
+
+// hashClientKey returns the hash of the key that the caller has proved in the TLS handshake, or nil.
+func hashClientKey(request *http.Request) []byte {
+	if request.TLS == nil || len(request.TLS.PeerCertificates) == 0 {
+		return nil
+	}
+	return federation.HashSecret(string(request.TLS.PeerCertificates[0].RawSubjectPublicKeyInfo))
+}
+
+func hasClientKey(request *http.Request, keyHash []byte) bool {
+	return len(keyHash) > 0 && isSameHash(hashClientKey(request), keyHash)
 }
 
 // changeAccess applies change to the current document, again after a concurrent write.
@@ -95,13 +106,12 @@ func (s *Service) RevokeHub(ctx context.Context) error {
 	return s.options.Auth.ReplaceManagedUsers(ctx, nil)
 }
 
-// serveEnrollment accepts a used token only with the secret that it has enrolled, which repeats a lost reply.
+// serveEnrollment accepts a used token only with the key that it has enrolled, which repeats a lost reply.
 func (s *Service) serveEnrollment(writer http.ResponseWriter, request *http.Request) error {
 	if !s.enrollmentLimiter.Allow() { // Each attempt asks the leader, before the caller is authenticated.
 		return api.NewProblem(http.StatusServiceUnavailable, "cell %q gets too many enrollments: retry", s.name)
 	}
-	enrollment, err := readRequest[federation.Enrollment](writer, request, maxRequestSize)
-	if err != nil {
+	if _, err := readRequest[struct{}](writer, request, maxRequestSize); err != nil {
 		return err
 	}
 	result := federation.EnrollmentResult{EvidenceKey: s.env.Credentials.SigningKey.Public().(ed25519.PublicKey)}
@@ -109,15 +119,15 @@ func (s *Service) serveEnrollment(writer http.ResponseWriter, request *http.Requ
 		switch {
 		case s.control.GetSettings().AreCredentialsSuspended:
 			return auth.ErrSuspended
-		case !isSameHash(hashBearerSecret(request), access.TokenHash) || len(enrollment.SecretHash) != sha256.Size ||
+		case !isSameHash(hashBearerSecret(request), access.TokenHash) || hashClientKey(request) == nil ||
 			s.env.Clock.Now().Sub(access.TokenCreatedAt) > tokenLifetime:
 			return api.NewProblem(http.StatusUnauthorized,
 				"the token has expired, or is not the latest of cell %q: run `faircam cell token` there", s.name)
-		case access.IsTokenUsed && !isSameHash(enrollment.SecretHash, access.SecretHash):
+		case access.IsTokenUsed && !hasClientKey(request, access.KeyHash):
 			return api.NewProblem(http.StatusConflict, "the token has enrolled cell %q at another hub, and a cell has one "+
 				"hub: to move it to this one, run `faircam cell token` there", s.name)
 		}
-		access.SecretHash, access.IsTokenUsed, result.Since = enrollment.SecretHash, true, access.TokenCreatedAt
+		access.KeyHash, access.IsTokenUsed, result.Since = hashClientKey(request), true, access.TokenCreatedAt
 		access.UsersRevision = 0 // The revisions of two hubs are unrelated.
 		return nil
 	}); err != nil {
@@ -132,13 +142,13 @@ func (s *Service) getEnrolledHub() enrolledHub {
 	defer s.mutex.Unlock()
 	access, _ := federation.LoadDocument[hubAccess](s.control, controlclient.HubAccessKind, accessKey)
 	if s.control.GetSettings().AreCredentialsSuspended {
-		access.SecretHash = nil
+		access.KeyHash = nil
 	}
-	if s.hub.lifetime == nil || !isSameHash(access.SecretHash, s.hub.secretHash) {
+	if s.hub.lifetime == nil || !isSameHash(access.KeyHash, s.hub.keyHash) {
 		if s.hub.revoke != nil {
 			s.hub.revoke()
 		}
-		s.hub.secretHash = access.SecretHash
+		s.hub.keyHash = access.KeyHash
 		s.hub.lifetime, s.hub.revoke = context.WithCancel(s.lifetime)
 	}
 	return s.hub
@@ -150,7 +160,7 @@ func (s *Service) requireHub(serve handler) handler {
 		hub := s.getEnrolledHub()
 		if s.control.GetSettings().AreCredentialsSuspended {
 			return auth.ErrSuspended
-		} else if !isSameHash(hashBearerSecret(request), hub.secretHash) {
+		} else if !hasClientKey(request, hub.keyHash) {
 			return api.NewProblem(http.StatusUnauthorized, "cell %q has another hub, or has revoked this one: run "+
 				"`faircam cell token` there, and `faircam cell add` at the hub", s.name)
 		}

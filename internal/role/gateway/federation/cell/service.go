@@ -87,12 +87,13 @@ func NewService(options Options) *Service {
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	node.RegisterFault(s.env, AlertFault, s.publishOldAlerts)
 	for pattern, serve := range map[string]handler{
-		"POST " + federation.EnrollPath:  s.serveEnrollment,
-		"POST " + federation.SummaryPath: s.requireHub(s.serveSummary),
-		"POST " + federation.FollowPath:  s.requireHub(s.serveEvents),
-		"POST " + federation.UpdatePath:  s.requireHub(s.storeUpdates),
-		"POST " + federation.UsersPath:   s.requireHub(s.storeUsers),
-		api.BasePath + "/":               s.requireHub(s.serveForwardedCall),
+		"POST " + federation.EnrollPath:      s.serveEnrollment,
+		"POST " + federation.SummaryPath:     s.requireHub(s.serveSummary),
+		"POST " + federation.FollowPath:      s.requireHub(s.serveEvents),
+		"POST " + federation.UpdatePath:      s.requireHub(s.storeUpdates),
+		"POST " + federation.UsersPath:       s.requireHub(s.storeUsers),
+		"POST " + federation.RevocationsPath: s.requireHub(s.serveRevocations),
+		api.BasePath + "/":                   s.requireHub(s.serveForwardedCall),
 	} {
 		s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := serve(writer, request); err != nil {

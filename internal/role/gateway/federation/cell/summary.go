@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/version"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
@@ -120,6 +121,16 @@ func (s *Service) buildSummary() federation.Summary {
 	return summary
 }
 
+func (s *Service) countMachines(role cluster.Role) int {
+	machines := map[string]bool{}
+	for _, member := range s.control.ListNodes(role) {
+		if member.State != cluster.NodeRemoved {
+			machines[member.Machine] = true
+		}
+	}
+	return len(machines)
+}
+
 func (s *Service) serveSummary(writer http.ResponseWriter, request *http.Request) error {
 	known, err := readRequest[federation.SummaryRequest](writer, request, maxRequestSize)
 	if err != nil {
@@ -130,6 +141,7 @@ func (s *Service) serveSummary(writer http.ResponseWriter, request *http.Request
 	}
 	summary := s.buildSummary()
 	summary.Release, summary.Addresses = version.Get(), s.listAddresses()
+	summary.MachineCount = min(s.countMachines(cluster.RoleControl), s.countMachines(cluster.RoleRecord))
 	status := s.options.GetStatus()
 	summary.Load, _ = json.Marshal(api.StatusSample{ // The public status has the same numbers.
 		MaxRecordingLagMS: status.MaxRecordingLagMS, MaxFrameAgeMS: status.MaxFrameAgeMS, IngestMbps: status.IngestMbps,

@@ -26,7 +26,7 @@ func (s *Service) storeUsers(writer http.ResponseWriter, request *http.Request) 
 		return err
 	}
 	access, revision := federation.LoadDocument[hubAccess](s.control, controlclient.HubAccessKind, accessKey)
-	if set.Revision < access.UsersRevision || !isSameHash(hashBearerSecret(request), access.SecretHash) {
+	if set.Revision < access.UsersRevision || !hasClientKey(request, access.KeyHash) {
 		return api.NewProblem(http.StatusConflict, "cell %q has later users than those of revision %d", s.name, set.Revision)
 	}
 	access.UsersRevision, access.UsersDigest = set.Revision, ""

@@ -3,6 +3,8 @@ package hub
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -40,17 +42,25 @@ var errOtherCertificate = errors.New("its certificate is not from the enrolled c
 // dialer opens verified connections to the gateways of one cell.
 type dialer struct {
 	tlsConfig *tls.Config
-	secret    string
+	// tokenSecret is empty except in an enrollment.
+	tokenSecret string
 }
 
-func newDialer(rootCertificate, secret string) dialer {
+// newDialer returns a dialer that proves key. The cell reads nothing else from its certificate.
+func newDialer(cell definition, key ed25519.PrivateKey) dialer {
 	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(rootCertificate)) // With an empty pool, every handshake fails.
-	return dialer{secret: secret, tlsConfig: &tls.Config{
-		RootCAs: roots, ServerName: pki.ServerName, MinVersion: tls.VersionTLS13,
+	roots.AppendCertsFromPEM([]byte(cell.RootCertificate)) // With an empty pool, every handshake fails.
+	template := &x509.Certificate{}
+	certificate, _ := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key) // The template is valid.
+	return dialer{tlsConfig: &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		RootCAs:      roots, ServerName: pki.ServerName, MinVersion: tls.VersionTLS13,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if roles := state.PeerCertificates[0].Subject.OrganizationalUnit; !slices.Contains(roles, string(cluster.RoleGateway)) {
+			peer := state.PeerCertificates[0]
+			if roles := peer.Subject.OrganizationalUnit; !slices.Contains(roles, string(cluster.RoleGateway)) {
 				return fmt.Errorf("its certificate has the role %q, and not gateway", roles)
+			} else if name := peer.Subject.CommonName; pki.GetCredentialVersion(peer) < cell.Revocations[name] {
+				return fmt.Errorf("the cell has revoked the certificate of %.64q: run `faircam join` on that machine", name)
 			}
 			return nil
 		},
@@ -108,8 +118,8 @@ func (d dialer) dialFirst(ctx context.Context, addresses []string) (*gateway, er
 
 // gateway calls one gateway of a cell. It uses HTTP/1.1, so that events never share a connection with video.
 type gateway struct {
-	address, secret string
-	transport       *http.Transport
+	address, tokenSecret string
+	transport            *http.Transport
 }
 
 // newGateway uses opened, if it is not nil, for the first request.
@@ -117,7 +127,7 @@ func (d dialer) newGateway(address string, opened net.Conn) *gateway {
 	unused := make(chan net.Conn, 1)
 	unused <- opened
 	close(unused)
-	return &gateway{address: address, secret: d.secret, transport: &http.Transport{
+	return &gateway{address: address, tokenSecret: d.tokenSecret, transport: &http.Transport{
 		DialTLSContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
 			if connection := <-unused; connection != nil {
 				return connection, nil
@@ -139,7 +149,9 @@ func (g *gateway) send(ctx context.Context, method, target string, header http.H
 		return nil, err
 	}
 	request.Header = header
-	header.Set("Authorization", "Bearer "+g.secret)
+	if header.Del("Authorization"); g.tokenSecret != "" {
+		header.Set("Authorization", "Bearer "+g.tokenSecret)
+	}
 	return g.transport.RoundTrip(request)
 }
 

@@ -75,7 +75,7 @@ type session struct {
 func (s *Service) startLink(name string, stored definition, revision int64, previous *link) *link {
 	l := &link{
 		service: s, name: name, definition: stored, revision: revision, startedAt: time.Now(),
-		dialer: newDialer(stored.RootCertificate, s.deriveSecret(stored.SecretSalt)), summaryChanged: make(chan struct{}, 1),
+		dialer: newDialer(stored, s.deriveKey(stored.SecretSalt)), summaryChanged: make(chan struct{}, 1),
 	}
 	l.lifetime, l.stop = context.WithCancel(s.lifetime)
 	saved, _ := s.loadCheckpoint(name, stored)

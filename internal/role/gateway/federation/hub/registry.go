@@ -7,7 +7,6 @@ import (
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"net/http"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
 
@@ -25,7 +25,7 @@ const MaxCellCount = 4096
 type definition struct {
 	RootCertificate string   `cbor:"RootCertificate"`
 	Addresses       []string `cbor:"Addresses"`
-	// SecretSalt is the secret of the token, which enrolls no other hub. deriveSecret needs this cluster's key as well.
+	// SecretSalt is the secret of the token, which enrolls no other hub. deriveKey needs this cluster's key as well.
 	SecretSalt  string            `cbor:"SecretSalt"`
 	EvidenceKey ed25519.PublicKey `cbor:"EvidenceKey"`
 	// SyncID names the checkpoints that apply. Without one, events are imported from the cell's time ImportSince, and
@@ -33,12 +33,14 @@ type definition struct {
 	SyncID      string     `cbor:"SyncID"`
 	ImportSince clock.Time `cbor:"ImportSince"`
 	ExportSince clock.Time `cbor:"ExportSince"`
+	// Revocations has the lowest valid version of the certificates of each revoked node name.
+	Revocations map[string]pki.CredentialVersion `cbor:"Revocations,omitempty"`
 }
 
-// deriveSecret returns the same secret on every gateway and for a repeated enrollment, and another for each token.
-func (s *Service) deriveSecret(salt string) string {
-	secret, _ := hkdf.Key(sha256.New, s.env.Credentials.SigningKey, []byte(salt), "faircam cell secret", sha256.Size)
-	return hex.EncodeToString(secret) // hkdf.Key fails only for a longer key.
+// deriveKey returns the same key on every gateway and for a repeated enrollment, and another for each token.
+func (s *Service) deriveKey(salt string) ed25519.PrivateKey {
+	seed, _ := hkdf.Key(sha256.New, s.env.Credentials.SigningKey, []byte(salt), "faircam cell key", ed25519.SeedSize)
+	return ed25519.NewKeyFromSeed(seed) // hkdf.Key fails only for a longer key.
 }
 
 func (s *Service) loadDefinition(ctx context.Context, name string) (stored definition, revision int64, err error) {
@@ -60,7 +62,7 @@ func NewUnknownCellProblem(name string) error {
 	return api.NewProblem(http.StatusNotFound, "cell %.64q does not exist: use a name from GET /cells", name)
 }
 
-// AddCell enrolls the cell of token. A later token of the same cell replaces only the secret and the addresses. One of
+// AddCell enrolls the cell of token. A later token of the same cell replaces only the key and the addresses. One of
 // a cell that was created again needs mayReplace.
 func (s *Service) AddCell(ctx context.Context, token federation.Token, mayReplace bool) error {
 	name := token.GetCellName()
@@ -77,8 +79,10 @@ func (s *Service) AddCell(ctx context.Context, token federation.Token, mayReplac
 		return api.NewProblem(http.StatusConflict, "another cluster is enrolled as cell %q: if the cell was created again, "+
 			"repeat this with --replace, and otherwise create it under another name", name)
 	}
-	startTime := s.env.Clock.Now()
-	result, err := s.enrollCell(ctx, token)
+	if !isSameCell {
+		stored = definition{RootCertificate: token.RootCertificate, SyncID: rand.Text(), ExportSince: s.env.Clock.Now()}
+	}
+	result, err := s.enrollCell(ctx, token, stored)
 	if err != nil {
 		return err
 	}
@@ -86,10 +90,7 @@ func (s *Service) AddCell(ctx context.Context, token federation.Token, mayReplac
 		if err := s.control.DeleteDocument(ctx, siteGrantKind, name, controlclient.AnyRevision); err != nil {
 			return err
 		}
-		stored = definition{
-			RootCertificate: token.RootCertificate, EvidenceKey: result.EvidenceKey, SyncID: rand.Text(),
-			ImportSince: result.Since, ExportSince: startTime,
-		}
+		stored.EvidenceKey, stored.ImportSince = result.EvidenceKey, result.Since
 	}
 	stored.Addresses, stored.SecretSalt = token.Addresses, token.Secret
 	return s.storeDefinition(ctx, name, stored, revision)
@@ -111,12 +112,13 @@ func (s *Service) checkNewCell(name string) error {
 	return s.control.RequireClusterVersion(cluster.FormatVersion3, "a cell")
 }
 
-func (s *Service) enrollCell(ctx context.Context, token federation.Token) (result federation.EnrollmentResult, err error) {
-	target, err := newDialer(token.RootCertificate, token.Secret).dialFirst(ctx, token.Addresses)
+func (s *Service) enrollCell(ctx context.Context, token federation.Token, cell definition) (result federation.EnrollmentResult, err error) {
+	enroller := newDialer(cell, s.deriveKey(token.Secret))
+	enroller.tokenSecret = token.Secret
+	target, err := enroller.dialFirst(ctx, token.Addresses)
 	if err == nil {
 		defer target.close()
-		result, _, err = call[federation.EnrollmentResult](ctx, target, s.env.Clock, federation.EnrollPath,
-			federation.Enrollment{SecretHash: federation.HashSecret(s.deriveSecret(token.Secret))})
+		result, _, err = call[federation.EnrollmentResult](ctx, target, s.env.Clock, federation.EnrollPath, struct{}{})
 	}
 	name := token.GetCellName()
 	switch problem, isRefusal := errors.AsType[*api.Problem](err); {
@@ -149,7 +151,7 @@ func (s *Service) ResyncCell(ctx context.Context, name string, since clock.Time)
 	return s.storeDefinition(ctx, name, stored, revision)
 }
 
-// RemoveCell forgets a cell and its secret. Its events stay.
+// RemoveCell forgets a cell and its key. Its events stay.
 func (s *Service) RemoveCell(ctx context.Context, name string) error {
 	_, revision, err := s.loadDefinition(ctx, name)
 	if err != nil {

@@ -40,6 +40,8 @@ type cellSummary struct {
 	sites []string
 	// cameraCount omits the removed cameras.
 	cameraCount int
+	// machineCount is zero while it is unknown.
+	machineCount int
 }
 
 // runSummaryPolls polls at most once in minRetryInterval, however often the cell changes.
@@ -92,7 +94,7 @@ func convertSummary(cellName string, received federation.Summary, summary cellSu
 		})
 	}
 	summary.coverage, summary.timeZones = importCoverage(cellName, received.Coverage), received.TimeZones
-	summary.load = api.StatusSample{}
+	summary.load, summary.machineCount = api.StatusSample{}, received.MachineCount
 	_ = json.Unmarshal(received.Load, &summary.load) // It is zero if it is invalid, as without a leader.
 	if received.DirectoryVersion == summary.directoryVersion {
 		return &summary

@@ -26,7 +26,7 @@ const (
 	maxReplayDuration = 10 * time.Second
 )
 
-// setSynchronizing starts or stops the durable import, the export and their checkpoints.
+// setSynchronizing starts or stops the durable import, the export, their checkpoints and the polls for revocations.
 func (l *link) setSynchronizing(isSynchronizer bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -38,6 +38,7 @@ func (l *link) setSynchronizing(isSynchronizer bool) {
 		l.service.tasks.Go(func() { l.repeatInSession(ctx, l.importEvents) })
 		l.service.tasks.Go(func() { l.repeatInSession(ctx, l.exportUpdates) })
 		l.service.tasks.Go(func() { l.runCheckpoints(ctx) })
+		l.service.tasks.Go(func() { l.runRevocationPolls(ctx) })
 	case !isSynchronizer && isRunning:
 		l.stopSynchronizer()
 		l.stopSynchronizer = nil
