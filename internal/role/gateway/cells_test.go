@@ -161,3 +161,20 @@ func TestHubRefusesEventsOfAnotherCellsCamera(t *testing.T) {
 	require.Contains(t, central.waitForProblem("north", "cell_event_refused").Message, "south.east")
 	require.NotContains(t, central.get("/alerts").body, foreign)
 }
+
+func TestAuditEntriesDoNotWaitForTheBacklogRate(t *testing.T) {
+	t.Parallel()
+	central := newFixture(t, func(config *Config) { config.CellBacklogRate = 0.001 })
+	north := central.startCell(t, "north")
+	for _, id := range []string{"north.first", "north.second", "north.third"} {
+		north.putCamera(id, "east")
+	}
+	waitUntil(t, "the hub has the last entry", func() bool { return strings.Contains(central.get("/audit").body, "north.third") })
+}
+
+func TestHubNamesASmallCellWithoutBecomingUnhealthy(t *testing.T) {
+	t.Parallel()
+	central := newFixture(t)
+	central.startCell(t, "north", "east")
+	require.True(t, central.waitForProblem("north", "cell_needs_third_machine").Notice)
+}

@@ -36,6 +36,8 @@ const (
 	maxConcurrentReplays = 4
 	// backlogBurstDuration lets a backlog keep its rate although timers are late and it waits for each batch's writes.
 	backlogBurstDuration = 100 * time.Millisecond
+	// auditRate bounds the audit entries a second of all cells. They cost only a write, since no consumer gets them.
+	auditRate, auditBurst = 2000, 200
 )
 
 // Options is what a Service needs from its gateway.
@@ -59,6 +61,7 @@ type Service struct {
 	metrics   metrics
 	// backlogLimiter serves its callers in turn, and each cell waits for one event at a time.
 	backlogLimiter *rate.Limiter
+	auditLimiter   *rate.Limiter
 	replaySlots    *semaphore.Weighted
 	peers          peerReports
 	// lifetime ends with Run, which then waits for tasks.
@@ -88,6 +91,7 @@ func NewService(options Options) *Service {
 	s := &Service{
 		env: options.Env, control: options.Control, feed: options.Feed, publisher: options.Publisher, auth: options.Auth,
 		backlogLimiter: rate.NewLimiter(rate.Limit(options.BacklogRate), 1+int(options.BacklogRate*backlogBurstDuration.Seconds())),
+		auditLimiter:   rate.NewLimiter(auditRate, auditBurst),
 		replaySlots:    semaphore.NewWeighted(maxConcurrentReplays),
 	}
 	s.lifetime, s.stop = context.WithCancel(context.Background())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/concurrency"
+	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 )
 
@@ -18,6 +19,7 @@ const (
 	maxSyncLag = 2 * peerTimeout
 	// refusalProblemDuration is how long a refused event remains a problem.
 	refusalProblemDuration = 10 * time.Minute
+	minMachineCount        = 3
 )
 
 // describe returns the cell's state for the whole hub: its events arrive if any gateway reaches it.
@@ -110,6 +112,7 @@ func (l *link) listProblems(peers map[string]peerReport) (problems []api.Health)
 			"alerts by itself, and its events follow: check its link and its gateways. Last error: %s", l.name,
 			cmp.Or(cell.Message, "no reply"))
 	}
+	problems = append(problems, listNotices(l.name, l.summary.Load(), version.Get())...)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.offset.isSkewed() {
@@ -120,6 +123,21 @@ func (l *link) listProblems(peers map[string]peerReport) (problems []api.Health)
 		addProblem("cell_event_refused", "from cell %s, %s: check that the cell is not compromised", l.name, l.lastRefusal)
 	}
 	return problems
+}
+
+// listNotices describes how a cell is built or maintained. Nothing has failed.
+func listNotices(name string, summary *cellSummary, hubRelease string) (notices []api.Health) {
+	addNotice := func(kind, format string, arguments ...any) {
+		notices = append(notices, api.Health{Cell: name, Kind: kind, Notice: true, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if 0 < summary.machineCount && summary.machineCount < minMachineCount {
+		addNotice("cell_needs_third_machine", "cell %s has %d of the %d machines with control and record nodes that it needs "+
+			"to record and acknowledge alerts after one has failed: add them with `faircam join`", name, summary.machineCount, minMachineCount)
+	}
+	if version.IsOlder(summary.release, hubRelease) {
+		addNotice("cell_outdated", "cell %s runs release %s, and the hub %s: upgrade the cell", name, summary.release, hubRelease)
+	}
+	return notices
 }
 
 // WaitForContact returns the named cell once this gateway has its summary, or when ctx ends.

@@ -94,7 +94,9 @@ func (l *link) storeEvents(ctx context.Context, events []cluster.Event, repeatLi
 	writes, writeContext := errgroup.WithContext(ctx)
 	for _, event := range events {
 		limiter := s.backlogLimiter
-		if s.feed.HasDelivered(&event) {
+		if event.Type == cluster.EventAudit {
+			limiter = s.auditLimiter
+		} else if s.feed.HasDelivered(&event) {
 			limiter = repeatLimiter
 		}
 		if err := limiter.Wait(writeContext); err != nil {
