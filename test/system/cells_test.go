@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clitest"
@@ -111,6 +112,11 @@ func TestCellRecordsAndAlertsThroughACutAndTheHubCatchesUp(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Less(t, link.ConnectionCount.Load()-connectionCount, int64(viewerCount/2), "the viewers share no stream")
+
+	playback, err := apiclient.Fetch[api.PlaybackLink](t.Context(), hub.API, http.MethodPost, "/cameras/north.gate/playback-links",
+		nil, api.PlaybackLinkRequest{})
+	require.NoError(t, err)
+	requirePlayable(t, playback.RTSPURL)
 }
 
 func TestUpStartsAHubWhoseArchiveOutlivesItsCells(t *testing.T) {

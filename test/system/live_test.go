@@ -39,6 +39,13 @@ func readBody(t *testing.T, url, token string) []byte {
 	return body
 }
 
+func requirePlayable(t *testing.T, url string) {
+	output, err := exec.Command("ffmpeg", "-v", "error", "-probesize", "32", "-i", url, "-frames:v", "30", "-f",
+		"framemd5", "-").Output()
+	require.NoError(t, err, url)
+	require.Equal(t, 30, strings.Count(string(output), "\n0,"), url)
+}
+
 func TestWallPlaysItsSiteUntilItsTokenIsRevoked(t *testing.T) {
 	t.Parallel()
 	started, admin := clitest.StartCluster(t, launcher.Options{})
@@ -59,10 +66,7 @@ func TestWallPlaysItsSiteUntilItsTokenIsRevoked(t *testing.T) {
 	for _, url := range []string{
 		link.LiveMP4URL, link.LiveMP4URL + "&stream=sub", link.RTSPURL, strings.Replace(withPassword, "/main", "/sub", 1),
 	} {
-		output, err := exec.Command("ffmpeg", "-v", "error", "-probesize", "32", "-i", url, "-frames:v", "30", "-f",
-			"framemd5", "-").Output()
-		require.NoError(t, err, url)
-		require.Equal(t, 30, strings.Count(string(output), "\n0,"), url)
+		requirePlayable(t, url)
 	}
 	for url, expected := range map[string]string{
 		address: "401", strings.Replace(withPassword, "cam-001", "cam-002", 1): "403",

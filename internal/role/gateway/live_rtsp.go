@@ -46,7 +46,7 @@ func (s *liveService) openRTSPListener() (serve func(context.Context), err error
 // buildRTSPURL returns the URL of a camera's main stream on the host by which the caller reached the API, or "".
 func (s *liveService) buildRTSPURL(call *request, query string) string {
 	address := s.rtspAddress
-	if address.Host == "" || call.cell != "" {
+	if address.Host == "" {
 		return ""
 	}
 	if public, err := url.Parse(call.getPublicURL()); err == nil && net.ParseIP(address.Hostname()).IsUnspecified() {
@@ -104,9 +104,6 @@ func (s *liveService) openRTSPStream(ctx context.Context, connection net.Conn, d
 	parts := strings.Split(strings.Trim(describe.URL.Path, "/"), "/")
 	if len(parts) != 3 || parts[0] != "cameras" || parts[2] != "main" && parts[2] != substreamName {
 		return nil, newProblem(http.StatusNotFound, "use /cameras/ID/main or /cameras/ID/sub")
-	}
-	if cell := s.hub.FindCell(parts[1]); cell != "" {
-		return nil, newProblem(http.StatusNotFound, "a hub relays no RTSP: connect to a gateway of cell %q", cell)
 	}
 	httpRequest := (&http.Request{
 		Method: http.MethodGet, URL: (*url.URL)(describe.URL), RemoteAddr: connection.RemoteAddr().String(),
