@@ -18,6 +18,7 @@ cells:
 cluster:
   cost_scale: 0.1
   retention: 60s
+  disk_quota: 1800MB
   machines:
     - {count: 3, roles: [control, capture, record, detect, gateway], shared_process: true}
 cameras:

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/lab/checker"
 	"github.com/faircam/faircam/internal/lab/emulation"
 	"github.com/faircam/faircam/internal/lab/scenario"
@@ -102,9 +103,12 @@ func (r *coordinator) chooseStart(ctx context.Context) error {
 	if err := r.shards.waitForShards(ctx); err != nil {
 		return err
 	}
-	listed, err := r.cluster.fetchCameras(ctx)
-	if err != nil {
-		return err
+	var listed []api.Camera
+	if len(r.plan.Cameras) > 0 { // A hub has none of its own.
+		var err error
+		if listed, err = r.cluster.fetchCameras(ctx); err != nil {
+			return err
+		}
 	}
 	if _, err := r.simulators.measureClocks(ctx); err != nil {
 		return err
