@@ -3,6 +3,7 @@ import type { Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test } from 'vitest';
 import { getAlertRows, openPage, openScreen } from './browser';
 import { TestCluster } from './cluster';
+import { measureFrames, recordResult, results } from './measurements';
 
 const CAMERA_COUNT = 6000;
 const OUTAGE_COUNT = 800;
@@ -16,8 +17,6 @@ const cameras = Array.from({ length: CAMERA_COUNT }, (_, index) => ({
   bitrate_mbps: 0.05,
 }));
 const ids = cameras.map((camera) => camera.id);
-const results: Record<string, number[]> = {};
-const recordResult = (name: string, value: number) => (results[name] ??= []).push(Math.round(value));
 
 const cluster = new TestCluster();
 beforeAll(async () => {
@@ -28,26 +27,6 @@ afterAll(async () => {
   console.table(results);
   await cluster.close();
 });
-
-/** Records the intervals between animation frames for durationMs, optionally while scrolling the first list. */
-async function measureFrames(page: Page, name: string, durationMs: number, scrollStepPx = 0): Promise<void> {
-  const intervals = await page.evaluate(
-    async ([duration, step]) => {
-      const samples: number[] = [];
-      const start = await new Promise(requestAnimationFrame);
-      for (let previous = start; previous < start + duration;) {
-        if (step > 0) document.querySelector('.virtual-list')?.scrollBy(0, step);
-        const time = await new Promise(requestAnimationFrame);
-        samples.push(time - previous);
-        previous = time;
-      }
-      return samples;
-    },
-    [durationMs, scrollStepPx] as const,
-  );
-  recordResult(`${name}: frames/s`, (intervals.length * 1000) / durationMs);
-  recordResult(`${name}: longest frame, ms`, Math.max(...intervals));
-}
 
 /** Returns the time from a change of the route or of the search text until the next frame is painted. */
 function measureInput(page: Page, input: { fragment: string } | { search: string }): Promise<number> {

@@ -12,7 +12,9 @@ import (
 	"log"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,12 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
 	"github.com/faircam/faircam/internal/role/gateway/federation"
 )
+
+// listRoundTrip stands for the link in a list of cameras. Events have no delay.
+const listRoundTrip = 40 * time.Millisecond
 
 // emulatedCell accepts any caller. Its cursor is the number of events that a stream has passed.
 type emulatedCell struct {
@@ -63,6 +69,7 @@ func startEmulatedCell(name string, cameraCount int) (*emulatedCell, error) {
 	}
 	for index := range cameraCount {
 		c.cameras = append(c.cameras, federation.Camera{ID: fmt.Sprintf("%s.cam-%04d", name, index), Site: name, HasSubstream: true})
+		c.cameras[index].Name = fmt.Sprint(name, " platform ", index)
 	}
 	counts := api.CameraCounts{Total: cameraCount, Recording: cameraCount, Analyzable: cameraCount, Analyzed: cameraCount}
 	c.coverage, _ = json.Marshal(api.Coverage{Sites: []api.SiteCoverage{{Site: name, CameraCounts: counts}}}) // plain values
@@ -106,6 +113,7 @@ func (c *emulatedCell) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 		follow, _ := federation.ReadMessage[federation.FollowRequest](bytes.NewReader(body))
 		c.streamEvents(request.Context(), writer, follow)
 	case api.BasePath + "/cameras":
+		time.Sleep(listRoundTrip)
 		c.listCameras(writer, request.URL.Query())
 	default:
 		_, _ = io.WriteString(writer, `{"items": []}`)
@@ -150,12 +158,16 @@ func (c *emulatedCell) listCameras(writer io.Writer, query url.Values) {
 	_ = json.Unmarshal(decoded, &cursor) // The first page has none.
 	limit, _ := strconv.Atoi(query.Get("limit"))
 	var page api.Page[api.Camera]
+	ids, search := strings.Split(strings.Join(query["camera"], ","), ","), cameraspec.ParseSearch(query.Get("search"))
 	for _, camera := range c.cameras {
-		if camera.ID > cursor.Position && len(page.Items) == limit {
+		if ids[0] != "" && !slices.Contains(ids, camera.ID) || !search.IsMatch(cameraspec.BuildSearchText(camera.ID, camera.Site, camera.Name)) {
+			continue
+		} else if camera.ID > cursor.Position && len(page.Items) == limit {
 			page.NextCursor = "more"
 		} else if camera.ID > cursor.Position {
 			page.Items = append(page.Items, api.Camera{ID: camera.ID, State: "recording", CameraSpec: api.CameraSpec{
-				Site: camera.Site, Name: camera.ID, MainURL: "rtsp://10.0.0.1/main", SubURL: "rtsp://10.0.0.1/sub",
+				Site: camera.Site, Name: camera.Name, MainURL: "rtsp://10.0.0.1/main", SubURL: "rtsp://10.0.0.1/sub",
+				Priority: string(cluster.PriorityNormal), Detector: string(cluster.DetectorSynthetic),
 			}})
 		}
 	}

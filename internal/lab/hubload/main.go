@@ -22,6 +22,7 @@ type options struct {
 	Backlog       int           `default:"25000" help:"Old alerts of the cell that returns from a cut."`
 	CutCells      int           `default:"40" help:"Cells that are cut off beside that backlog."`
 	PhaseDuration time.Duration `default:"20s"`
+	Serve         bool          `help:"Run no phases: print a sign-in link, cut --cut-cells after a line of input, and stop at its end."`
 	Executable    string        `default:"bin/faircam" type:"existingfile" help:"The program of the real nodes."`
 	Directory     string        `type:"existingdir" help:"Where the temporary data and logs go. Default: the system's directory."`
 }

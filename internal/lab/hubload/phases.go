@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -60,6 +61,10 @@ func runPhases(ctx context.Context, parsed options) error {
 	if err := r.enrollCells(ctx); err != nil {
 		return err
 	}
+	if r.Serve {
+		r.serveConsole(ctx)
+		return nil
+	}
 	go r.atHub.followFeed(ctx, r.hub.API)
 	go r.atRealCell.followFeed(ctx, r.realCell.API)
 	concurrency.Sleep(ctx, settleDuration)
@@ -72,6 +77,20 @@ func runPhases(ctx context.Context, parsed options) error {
 		return err
 	}
 	return r.cutAndHeal(ctx)
+}
+
+func (r *rig) serveConsole(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+			for _, cell := range r.cells[:r.CutCells] {
+				cell.isCut.Store(true)
+			}
+		}
+	}()
+	fmt.Printf("%s/#token=%s\n", r.hub.APIURL, r.hub.AdminToken)
+	r.raiseAlerts(ctx)
 }
 
 func (r *rig) startClusters(ctx context.Context) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 )
 
@@ -63,13 +64,20 @@ type listCamerasInput struct {
 	PageQuery
 	PartialQuery
 	Site           string `query:"site"`
+	WithoutSite    bool   `query:"without_site" doc:"List only the cameras that have no site."`
+	Camera         string `query:"camera" doc:"Camera IDs, separated by commas. Unknown ones are omitted."`
+	Search         string `query:"search" maxLength:"200" doc:"Words that the site, name or ID must each contain, in any case and without regard to accents."`
 	Stages         bool   `query:"stages" doc:"Include each camera's stage statistics."`
 	IncludeRemoved bool   `query:"include_removed" doc:"Include removed cameras whose video has not expired."`
 }
 
 func (s *cameraService) listCameras(call *request, input *listCamerasInput) (*jsonReply[api.Page[api.Camera]], error) {
+	ids, search := call.getQueryList("camera"), cameraspec.ParseSearch(input.Search)
 	cameras := s.directory.selectCameras(call, func(camera *cluster.Camera) bool {
-		return (camera.RemovedAt == 0 || input.IncludeRemoved) && (input.Site == "" || camera.Spec.Site == input.Site)
+		_, hasID := slices.BinarySearch(ids, camera.ID)
+		return (camera.RemovedAt == 0 || input.IncludeRemoved) && (input.Site == "" || camera.Spec.Site == input.Site) &&
+			(!input.WithoutSite || camera.Spec.Site == "") && (len(ids) == 0 || hasID) &&
+			(len(search) == 0 || search.IsMatch(cameraspec.BuildSearchText(camera.ID, camera.Spec.Site, camera.Spec.Name)))
 	})
 	page, err := selectPage(call, input.PageQuery, cameras, func(camera *cluster.Camera) string { return camera.ID })
 	if err != nil {
@@ -81,6 +89,7 @@ func (s *cameraService) listCameras(call *request, input *listCamerasInput) (*js
 	items := convertSlice(s.cameras.GetStatuses(call, page.Items, input.Stages), s.convertCamera)
 	return cellList[api.Camera]{
 		PageQuery: input.PageQuery, PartialQuery: input.PartialQuery, site: input.Site,
+		filter: hub.CameraFilter{Search: search, IsWithoutSite: input.WithoutSite},
 		getKey: func(camera api.Camera) string { return camera.ID },
 		adopt: func(camera *api.Camera, cellName string) string {
 			camera.Cell = cellName

@@ -41,7 +41,9 @@ type cellList[Item any] struct {
 	PageQuery
 	PartialQuery
 	// site, unless it is empty, is the only one that the list selects.
-	site   string
+	site string
+	// filter, unless it is zero, spares the cells that have no such camera.
+	filter hub.CameraFilter
 	getKey func(Item) string
 	// adopt returns the ID of an item's camera, and marks the item as that of the named cell.
 	adopt func(item *Item, cellName string) (cameraID string)
@@ -56,6 +58,7 @@ func (l cellList[Item]) listCells(p *cellProxy, call *request) []string {
 	after, _ := decodeCursor[string](call, l.Cursor) // The hub's own page has checked it.
 	return slices.DeleteFunc(p.hub.ListCellNames(grant), func(name string) bool {
 		return after != nil && *after >= name+"/" || // "/" follows "."
+			!p.hub.MayHaveCamera(name, l.filter) ||
 			len(cameraIDs) > 0 && !slices.ContainsFunc(cameraIDs, func(id string) bool { return cluster.GetCellPrefix(id) == name })
 	})
 }

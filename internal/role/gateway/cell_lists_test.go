@@ -11,6 +11,8 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
+	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
+	"github.com/faircam/faircam/internal/role/gateway/federation/hub"
 )
 
 func TestHubListsAreCompleteOrNameWhatTheyLack(t *testing.T) {
@@ -37,6 +39,13 @@ func TestHubListsAreCompleteOrNameWhatTheyLack(t *testing.T) {
 	}
 	requireCameras(central.client, "", all)
 	requireCameras(central.client, "site=shared", []string{"north-b.shared", "north.shared"})
+	requireCameras(central.client, "camera=z,north.west,north.none,north-b.south", []string{"north-b.south", "north.west", "z"})
+	_, err := north.client.PutCamera(t.Context(), "north.west", api.CameraSpec{MainURL: cameraURL, Site: "west", Name: "Entrée Sud"})
+	require.NoError(t, err)
+	require.NoError(t, central.server.hub.RefreshCameras(t.Context(), "north"))
+	requireCameras(central.client, "search=SUD+west,entree", []string{"north.west"})
+	requireCameras(central.client, "search=north-", []string{"north-a", "north-b.shared", "north-b.south"})
+	require.False(t, central.server.hub.MayHaveCamera("north-b", hub.CameraFilter{Search: cameraspec.ParseSearch("entree")}), "it is not asked")
 	hold, err := central.client.CreateHold(t.Context(), "north.west",
 		api.HoldRequest{Start: north.getTime().Std(), End: north.getTime().Add(time.Second).Std()})
 	require.NoError(t, err)
@@ -58,6 +67,7 @@ func TestHubListsAreCompleteOrNameWhatTheyLack(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, central.get(path).status, path)
 		require.Contains(t, central.get(path+"?partial=true").body, `"unreachable_cells":["north-b"]`, path)
 	}
+	requireCameras(central.client, "partial=true&search=entree", []string{"north.west"}, "north-b")
 	requireCameras(central.client, "partial=true", slices.Concat(all[:3], all[5:]), "north-b")
 	requireCameras(central.newClient(central.createToken("viewer", "east").Token), "", []string{"north.east"})
 	coverage, err = central.client.GetCoverage(t.Context())
@@ -67,4 +77,7 @@ func TestHubListsAreCompleteOrNameWhatTheyLack(t *testing.T) {
 	require.True(t, slices.ContainsFunc(coverage.Groups, func(group api.CoverageGroup) bool {
 		return group.Cause == api.CauseCellUnreachable && slices.Equal(group.Cameras, []string{"north-b.south"})
 	}))
+	north.putCamera("north.loose", "")
+	require.NoError(t, central.server.hub.RefreshCameras(t.Context(), "north"))
+	requireCameras(central.client, "partial=true&without_site=true", []string{"north.loose"}, "north-b")
 }

@@ -1,11 +1,12 @@
 import { Plus } from 'lucide-preact';
-import { useMemo, useState } from 'preact/hooks';
+import { useState } from 'preact/hooks';
 import { removeCamera } from '../api/commands';
 import { queryCamera } from '../api/queries';
 import type { Camera } from '../api/types';
 import { getCameraHealth } from '../camera/camera-health';
+import { getRowKey, isLoaded, UnloadedCameraLabel, useCameraRows, type CameraRow } from '../camera/camera-rows';
 import { formatIdentifier, formatQuantity } from '../lib/format';
-import { cameraDirectory, searchCameras, storeCamera } from '../state/directory';
+import { storeCamera } from '../state/directory';
 import { buildCameraLink } from '../state/router';
 import { Button } from '../ui/Button';
 import { ConfirmButton, openDialog } from '../ui/Dialog';
@@ -30,6 +31,12 @@ const COLUMNS: Column<Camera>[] = [
   { title: 'Main stream', width: '2fr', render: (camera) => camera.main_url },
 ];
 
+/** The first column of a camera that is not loaded requests it. */
+const allowUnloadedRows = (column: Column<Camera>, index: number): Column<CameraRow> => ({
+  ...column,
+  render: (row) => (isLoaded(row) ? column.render(row) : index === 0 && <UnloadedCameraLabel {...row} />),
+});
+
 /** Reads the camera again, because saving replaces every field and the directory may be minutes old. */
 async function editCamera(id: string): Promise<void> {
   openDialog(<CameraDialog camera={await queryCamera(id).load()} />);
@@ -38,8 +45,7 @@ async function editCamera(id: string): Promise<void> {
 export function CameraPanel() {
   const [search, setSearch] = useState('');
   const { run, error } = useAction();
-  const directory = cameraDirectory.value;
-  const cameras = useMemo(() => directory && searchCameras(directory, search), [directory, search]);
+  const { rows: cameras, warning } = useCameraRows(search);
 
   const renderActions = (camera: Camera) => (
     <>
@@ -66,11 +72,13 @@ export function CameraPanel() {
   );
   return (
     <Panel title={formatQuantity(cameras?.length ?? 0, 'camera')} toolbar={toolbar}>
-      <ErrorMessage error={error} />
+      <ErrorMessage error={error ?? warning} />
       <Table
-        columns={[...COLUMNS, { title: '', width: '120px', isRightAligned: true, render: renderActions }]}
+        columns={[...COLUMNS, { title: '', width: '120px', isRightAligned: true, render: renderActions }].map(
+          allowUnloadedRows,
+        )}
         items={cameras}
-        getKey={({ id }) => id}
+        getKey={getRowKey}
         emptyTitle="No cameras"
       />
     </Panel>

@@ -1,8 +1,8 @@
 import { ListChecks } from 'lucide-preact';
-import { useMemo } from 'preact/hooks';
+import { useEffect } from 'preact/hooks';
 import { PRIORITIES } from '../api/types';
 import { formatCount, formatIdentifier, formatSite } from '../lib/format';
-import { cameraDirectory, camerasById, siteNames } from '../state/directory';
+import { camerasBySite, directoryMode, getCamera, requestSite, siteNames } from '../state/directory';
 import { hasRole } from '../state/session';
 import { Button } from '../ui/Button';
 import { openDialog } from '../ui/Dialog';
@@ -17,11 +17,11 @@ const updateFilter = (change: Partial<AlertFilter>) => changeFilter({ ...alertFi
 export function AlertToolbar() {
   const filter = alertFilter.value;
   const unresolved = listedAlerts.value.filter((alert) => alert.state !== 'resolved');
-  const directory = cameraDirectory.value;
-  const siteCameras = useMemo(
-    () => directory?.filter(({ site }) => site === filter.site) ?? [],
-    [directory, filter.site],
-  );
+  const siteCameras = filter.site === undefined ? [] : camerasBySite.value.get(filter.site);
+  const isSiteMissing = directoryMode.value !== undefined && !siteCameras;
+  useEffect(() => {
+    if (isSiteMissing) requestSite(filter.site ?? '');
+  }, [isSiteMissing, filter.site]);
 
   return (
     <>
@@ -66,7 +66,7 @@ export function AlertToolbar() {
         <FilterSelect
           label="Camera"
           allLabel="All cameras"
-          options={siteCameras.map(({ id }) => id)}
+          options={siteCameras?.map(({ id }) => id) ?? []}
           formatOption={formatCameraOption}
           value={filter.camera}
           onChange={(camera) => updateFilter({ camera })}
@@ -79,6 +79,6 @@ export function AlertToolbar() {
 }
 
 function formatCameraOption(id: string): string {
-  const camera = camerasById.value.get(id);
+  const camera = getCamera(id);
   return camera?.name ? `${camera.name} (${id})` : id;
 }

@@ -35,8 +35,10 @@ export const querySession = () => queryJson<api.Session>('/session');
 export const queryStatus = () => queryJson<api.Status>('/status');
 export const queryCoverage = () => queryJson<api.Coverage>('/coverage');
 /** At a hub, the lists with `partial` omit the stations that ConnectionBanner names. */
-export const queryCameras = (site?: string) =>
-  queryAllPages<api.Camera>('/cameras', { site, include_removed: true, partial: true });
+export const queryCameras = (filter?: QueryParameters) =>
+  queryAllPages<api.Camera>('/cameras', { ...filter, include_removed: true, partial: true });
+export const queryCameraPage = (filter: QueryParameters) =>
+  queryJson<api.Page<api.Camera>>('/cameras', { ...filter, include_removed: true, partial: true });
 export const queryCamera = (id: string) => queryJson<api.Camera>(encodePath`/cameras/${id}`);
 export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alerts/${id}`);
 export const queryHolds = () => queryAllPages<api.Hold>('/holds', { partial: true });

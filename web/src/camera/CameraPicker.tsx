@@ -1,14 +1,15 @@
 import { LayoutGrid, Minus, Plus } from 'lucide-preact';
-import { useMemo, useState } from 'preact/hooks';
+import { useEffect, useMemo, useState } from 'preact/hooks';
 import type { Camera } from '../api/types';
 import { formatSite } from '../lib/format';
-import { cameraDirectory, getCameraName, searchCameras } from '../state/directory';
+import { camerasBySite, getCamera, getCameraName, requestSite } from '../state/directory';
 import { buildWallLink } from '../state/router';
 import { Button } from '../ui/Button';
 import { SearchBox } from '../ui/fields';
-import { EmptyState, StatusLabel } from '../ui/indicators';
+import { EmptyState, ErrorMessage, StatusLabel } from '../ui/indicators';
 import { VirtualList } from '../ui/VirtualList';
 import { getCameraHealth } from './camera-health';
+import { getRowKey, isLoaded, UnloadedCameraLabel, useCameraRows, type CameraRow } from './camera-rows';
 
 const ROW_HEIGHT = 30;
 
@@ -19,7 +20,7 @@ interface CameraPickerProps {
 }
 
 /** Inserts each site's name before its cameras. */
-function insertSiteHeadings(cameras: Camera[]): (Camera | string)[] {
+function insertSiteHeadings(cameras: CameraRow[]): (CameraRow | string)[] {
   return cameras.flatMap((camera, index) =>
     camera.site === cameras[index - 1]?.site ? [camera] : [camera.site, camera],
   );
@@ -27,21 +28,34 @@ function insertSiteHeadings(cameras: Camera[]): (Camera | string)[] {
 
 export function CameraPicker(props: CameraPickerProps) {
   const [search, setSearch] = useState('');
-  const cameras = cameraDirectory.value;
-  const rows = useMemo(() => insertSiteHeadings(searchCameras(cameras ?? [], search)), [cameras, search]);
+  const { rows: cameras, warning } = useCameraRows(search);
+  const rows = useMemo(() => insertSiteHeadings(cameras ?? []), [cameras]);
+  const [firstId] = props.shownIds;
+  const shownSite = firstId === undefined ? undefined : getCamera(firstId)?.site;
+  useEffect(() => {
+    if (shownSite !== undefined) requestSite(shownSite);
+  }, [shownSite]);
+  function renderRow(row: CameraRow | string) {
+    if (typeof row === 'string') return <SiteHeading site={row} />;
+    if (isLoaded(row)) return <PickerRow camera={row} {...props} />;
+    return (
+      <div class="list-row row">
+        <UnloadedCameraLabel {...row} />
+      </div>
+    );
+  }
   return (
     <nav class="panel camera-picker" aria-label="Cameras">
       <header class="toolbar">
         <SearchBox label="Site or camera" value={search} onChange={setSearch} />
       </header>
+      <ErrorMessage error={warning} />
       <VirtualList
         items={rows}
         rowHeight={ROW_HEIGHT}
-        revealedKey={props.shownIds[0]}
-        getKey={(row) => (typeof row === 'string' ? `site ${row}` : row.id)}
-        renderRow={(row) =>
-          typeof row === 'string' ? <SiteHeading site={row} /> : <CameraRow camera={row} {...props} />
-        }
+        revealedKey={shownSite !== undefined && camerasBySite.value.has(shownSite) ? firstId : undefined}
+        getKey={(row) => (typeof row === 'string' ? `site ${row}` : getRowKey(row))}
+        renderRow={renderRow}
         placeholder={<EmptyState title={cameras ? 'No cameras' : 'Loading…'} />}
       />
     </nav>
@@ -49,11 +63,12 @@ export function CameraPicker(props: CameraPickerProps) {
 }
 
 function SiteHeading({ site }: { site: string }) {
-  const cameras = cameraDirectory.value?.filter((camera) => camera.site === site && camera.state !== 'removed') ?? [];
+  const cameras = camerasBySite.value.get(site)?.filter((camera) => camera.state !== 'removed');
   return (
     <a
       class="row site-heading"
-      href={buildWallLink(cameras.map(({ id }) => id))}
+      href={cameras && buildWallLink(cameras.map(({ id }) => id))}
+      onPointerEnter={() => requestSite(site)}
       title="Show the whole site on the wall"
     >
       <h2 class="grow truncate">{formatSite(site)}</h2>
@@ -62,7 +77,7 @@ function SiteHeading({ site }: { site: string }) {
   );
 }
 
-function CameraRow({ camera, shownIds, maxCount, onChange }: CameraPickerProps & { camera: Camera }) {
+function PickerRow({ camera, shownIds, maxCount, onChange }: CameraPickerProps & { camera: Camera }) {
   const { id } = camera;
   const isShown = shownIds.includes(id);
   const health = getCameraHealth(camera);

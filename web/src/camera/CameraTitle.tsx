@@ -1,4 +1,4 @@
-import { camerasById, getCameraName } from '../state/directory';
+import { getCamera, getCameraName } from '../state/directory';
 
 /** Shows "site · name". Where that does not fit, the site is shortened first. */
 export function SourceTitle({ site, name }: { site: string; name: string }) {
@@ -11,6 +11,6 @@ export function SourceTitle({ site, name }: { site: string; name: string }) {
 }
 
 export function CameraTitle({ id }: { id: string }) {
-  const camera = camerasById.value.get(id);
+  const camera = getCamera(id);
   return <SourceTitle site={camera?.site ?? ''} name={camera ? getCameraName(camera) : id} />;
 }

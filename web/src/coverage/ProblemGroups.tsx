@@ -3,7 +3,7 @@ import { useState } from 'preact/hooks';
 import type { CoverageGroup } from '../api/types';
 import { formatIdentifier, formatQuantity, formatServerMessage, formatSite, formatTime } from '../lib/format';
 import { coverage, isCoverageCurrent } from '../state/cluster';
-import { camerasById, getCameraName, getCameraTitle } from '../state/directory';
+import { getCamera, getCameraName, getCameraTitle } from '../state/directory';
 import { buildCameraLink } from '../state/router';
 import { Age, Badge, EmptyState } from '../ui/indicators';
 import { VirtualList } from '../ui/VirtualList';
@@ -97,7 +97,7 @@ function GroupHeading({
 }
 
 function describeMembers(ids: string[]): string {
-  const onlyCamera = ids.length === 1 ? camerasById.value.get(ids[0] ?? '') : undefined;
+  const onlyCamera = ids.length === 1 ? getCamera(ids[0] ?? '') : undefined;
   return onlyCamera ? getCameraName(onlyCamera) : formatQuantity(ids.length, 'camera');
 }
 

@@ -1,7 +1,7 @@
 import { queryTimeline } from '../api/queries';
 import { formatBytes, formatDuration, formatIdentifier, formatQuantity } from '../lib/format';
 import { getDuration, parseInterval, SECOND, type Interval } from '../lib/time';
-import { camerasById } from '../state/directory';
+import { getCamera } from '../state/directory';
 import { useQuery, type QueryState } from '../state/polling';
 import { ErrorMessage } from '../ui/indicators';
 
@@ -24,8 +24,7 @@ export function useClipContent(cameras: string[], interval: Interval): QueryStat
       const duration = recorded.reduce((sum, part) => sum + getDuration(parseInterval(part)), 0);
       content.isPartial ||= next_start !== undefined;
       content.recordedDuration += duration;
-      content.estimatedBytes +=
-        (duration / SECOND) * (camerasById.value.get(camera)?.bitrate_mbps ?? 0) * BYTES_PER_MEGABIT;
+      content.estimatedBytes += (duration / SECOND) * (getCamera(camera)?.bitrate_mbps ?? 0) * BYTES_PER_MEGABIT;
       content.gapCauses.push(...gaps.map((gap) => gap.cause));
     }
     return content;

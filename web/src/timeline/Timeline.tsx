@@ -5,7 +5,7 @@ import { toPercent } from '../lib/math';
 import { containsTime, getDuration, getFraction, hasOverlap, SECOND, type Interval } from '../lib/time';
 import { Thumbnail } from '../search/Thumbnail';
 import { currentTime } from '../state/clock';
-import { camerasById, getCameraName } from '../state/directory';
+import { getCamera, getCameraName } from '../state/directory';
 import { useElementSize } from '../ui/use-element-size';
 import { listEvents } from './entries';
 import { EntrySummary } from './EntrySummary';
@@ -63,7 +63,7 @@ export function Timeline({ workspace, tracks }: { workspace: Workspace; tracks: 
 }
 
 function TrackLabel({ id }: { id: string }) {
-  const camera = camerasById.value.get(id);
+  const camera = getCamera(id);
   return (
     <div title={id}>
       <div class="truncate">{camera ? getCameraName(camera) : id}</div>

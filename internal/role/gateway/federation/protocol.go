@@ -92,6 +92,7 @@ type Camera struct {
 	FormerSites []string `cbor:"5,keyasint,omitempty"`
 	// SiteSince is the cell's time from which the video shows only Site. It is clock.MaxTime while that is unknown.
 	SiteSince clock.Time `cbor:"6,keyasint,omitempty"`
+	Name      string     `cbor:"7,keyasint,omitempty"`
 }
 
 // UserSet has the hub's users who may sign in at a cell.

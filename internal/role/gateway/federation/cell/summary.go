@@ -88,6 +88,7 @@ func (s *Service) getDirectory() directory {
 		for _, camera := range s.options.ListCameras() {
 			entry := federation.Camera{
 				ID: camera.ID, Site: camera.Spec.Site, HasSubstream: camera.Spec.SubURL != "", IsRemoved: camera.RemovedAt != 0,
+				Name: camera.Spec.Name,
 			}
 			for _, former := range camera.SiteHistory {
 				entry.FormerSites = append(entry.FormerSites, former.Site)

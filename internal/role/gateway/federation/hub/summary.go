@@ -36,6 +36,9 @@ type cellSummary struct {
 	timeZones map[string]string // by site
 	// siteCameras has the IDs of the cameras that are not removed, by site and in order.
 	siteCameras map[string][]string
+	// searchTexts has one for each of cameras.
+	searchTexts          []string
+	hasCameraWithoutSite bool
 	// sites are the present and former ones of the cameras, in order.
 	sites []string
 	// cameraCount omits the removed cameras.
@@ -101,12 +104,14 @@ func convertSummary(cellName string, received federation.Summary, summary cellSu
 	}
 	summary.directoryVersion, summary.cameraCount = limitText(received.DirectoryVersion, 64), 0
 	summary.cameras = make(map[string]federation.Camera, len(received.Cameras))
-	summary.siteCameras = map[string][]string{}
+	summary.siteCameras, summary.searchTexts = map[string][]string{}, nil
 	sites := map[string]bool{}
 	for _, camera := range received.Cameras {
 		if !federation.IsCameraOf(cellName, camera.ID) {
 			continue
 		}
+		summary.searchTexts = append(summary.searchTexts, cameraspec.BuildSearchText(camera.ID, camera.Site, camera.Name))
+		camera.Name = "" // Only searches need it.
 		if summary.cameras[camera.ID] = camera; !camera.IsRemoved {
 			summary.cameraCount++
 			summary.siteCameras[camera.Site] = append(summary.siteCameras[camera.Site], camera.ID)
@@ -115,9 +120,27 @@ func convertSummary(cellName string, received federation.Summary, summary cellSu
 			sites[limitText(site, cameraspec.MaxTextLength)] = true
 		}
 	}
+	summary.hasCameraWithoutSite = sites[""]
 	delete(sites, "")
 	summary.sites = slices.Sorted(maps.Keys(sites))
 	return &summary
+}
+
+// CameraFilter selects cameras. The zero value selects all.
+type CameraFilter struct {
+	Search        cameraspec.Search
+	IsWithoutSite bool
+}
+
+// MayHaveCamera is false if the named cell is reachable, and its latest summary shows that filter selects nothing there.
+func (s *Service) MayHaveCamera(name string, filter CameraFilter) bool {
+	cell := s.getLink(name)
+	if cell == nil || !cell.checkContact().IsConnected {
+		return true
+	}
+	summary := cell.summary.Load()
+	return summary.cameras == nil || (!filter.IsWithoutSite || summary.hasCameraWithoutSite) &&
+		(len(filter.Search) == 0 || slices.ContainsFunc(summary.searchTexts, filter.Search.IsMatch))
 }
 
 // RefreshCameras reads the named cell's cameras now. It precedes each statement that one of them does not exist.
