@@ -172,9 +172,17 @@ func TestAuditEntriesDoNotWaitForTheBacklogRate(t *testing.T) {
 	waitUntil(t, "the hub has the last entry", func() bool { return strings.Contains(central.get("/audit").body, "north.third") })
 }
 
-func TestHubNamesASmallCellWithoutBecomingUnhealthy(t *testing.T) {
+func TestHubNamesSmallCellsWithoutBecomingUnhealthy(t *testing.T) {
 	t.Parallel()
 	central := newFixture(t)
-	central.startCell(t, "north", "east")
-	require.True(t, central.waitForProblem("north", "cell_needs_third_machine").Notice)
+	for _, name := range []string{"north", "south"} {
+		central.startCell(t, name)
+		require.True(t, central.waitForProblem(name, "cell_needs_third_machine").Notice)
+	}
+	_, err := central.server.env.Metrics.Gather()
+	require.NoError(t, err, "each cell's problem has its own series")
+	waitUntil(t, "only failures make the hub unhealthy", func() bool {
+		status, err := central.client.GetStatus(t.Context())
+		return err == nil && status.Healthy
+	})
 }

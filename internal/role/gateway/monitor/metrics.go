@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -17,7 +18,8 @@ var (
 	notRecordingMetric = newClusterMetric("cameras_not_recording", "Admitted cameras that are not recorded now.", "site")
 	notAnalyzedMetric  = newClusterMetric("cameras_not_analyzed", "Cameras with a substream that are not analyzed now.",
 		"site")
-	problemMetric = newClusterMetric("problem", "1 for each entry of problems in the status.", "kind", "node",
+	problemMetric = newClusterMetric("problem", "1 for each entry of problems in the status. At a hub, node can be CELL or CELL/NODE.",
+		"kind", "node",
 		"notice")
 	lossMetric = newClusterMetric("unacknowledged_loss_seconds",
 		"Held or unexpired video that is lost, summed over the cameras, until an admin acknowledges it.", "cause")
@@ -68,7 +70,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	coverage := c.cameras.getClusterCoverage()
 	AddCoverage(&status, coverage)
 	for _, problem := range status.Problems {
-		addGauge(problemMetric, 1, problem.Kind, problem.Node, strconv.FormatBool(problem.Notice))
+		addGauge(problemMetric, 1, problem.Kind, strings.Trim(problem.Cell+"/"+problem.Node, "/"), strconv.FormatBool(problem.Notice))
 	}
 	for _, site := range coverage.Sites {
 		addGauge(camerasMetric, float64(site.Total), site.Site)

@@ -67,7 +67,8 @@ func replaceCellProblems(status *api.Status, current []api.Health) {
 		current[index].Time = status.Time
 	}
 	own := slices.DeleteFunc(status.Problems, func(problem api.Health) bool { return problem.Cell != "" })
-	status.Problems, status.Healthy = mergeProblems(own, current), status.Healthy && len(current) == 0
+	status.Problems = mergeProblems(own, current)
+	status.Healthy = status.Healthy && !slices.ContainsFunc(current, func(problem api.Health) bool { return !problem.Notice })
 }
 
 // mergeProblems returns a new list with the first problem of each kind and node.
