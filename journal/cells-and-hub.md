@@ -20,7 +20,7 @@ inside one cluster would be separate clusters in one process, at an estimated 5,
 | # | invariant | how it holds |
 | --- | --- | --- |
 | 1 | A cell never waits for the hub. | It only answers requests, on a listener of its own. |
-| 2 | No node, certificate, key, quorum or epoch spans two clusters. A cell has one hub, and a hub is no cell. | One stored secret hash; `checkNewCell`. |
+| 2 | No node, certificate, key, quorum or epoch spans two clusters. A cell has one hub, and a hub is no cell. | One stored key hash; `checkNewCell`. |
 | 3 | The IDs of a cell's cameras start with `NAME.`, and no others do. | `checkCameraID`; at the hub, both directions are refused in the control transaction. |
 | 4 | The hub opens every connection, and a cell has nothing that it accepts. | `dialer`; `ImportEvent`; the allow lists of `cellProxy`. |
 | 5 | The hub queues no change. | `joinSession` fails at once. |
@@ -49,12 +49,13 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 | --- | --- | --- |
 | Where is a cell's name? | In the subject of its root certificate. Nodes, joins, backups and tokens all have it without a new field, and it is bound to the key that the hub pins. | A control document: `init --no-start` could not write it, and a camera could be admitted before it. |
 | Which port? | A listener of its own, always TLS with the node's certificate. | The API port can have an operator's certificate, or none on loopback, so the hub would verify nothing there. The RPC port needs a certificate of the cell. |
-| What is the hub's secret? | A key derived from the hub's signing key and the token. A used token is worthless, a lost reply can be repeated, and the control state has no usable secret. | The token's own secret stays in shell histories, and two hubs could share it. |
+| How does a cell know its hub? | By a client key in the TLS handshake, derived from the hub's signing key and the token. A used token is worthless, a lost reply can be repeated, and neither control state nor any gateway of the cell has a usable secret. | The token's own secret stays in shell histories, and two hubs could share it. A derived bearer secret, as at first: every gateway of the cell saw it, so a stolen one stayed an admin of the cell after its revocation. |
+| How does the hub learn a cell's revocations? | It polls all of the cell's gateways for lists that the root key has signed, and only ever raises versions. They are part of the cell's definition, so a change closes every connection. | In the summary: that comes from the session's gateway, which can be the stolen one. Unsigned lists: the thief would revoke the honest gateways first. |
 | Who synchronizes? | For each cell, a gateway that reaches it, agreed by polling the peers. | The first gateway in the control view fails when only the other centre reaches a station, and without a leader. |
 | How is `stale` judged? | By an upper bound of the offset, from a request and its reply, stored with the event. | The time in each batch alone gives a lower bound. A queue on a thin link would then make old alerts look fresh. |
 | Which gateway of a cell gets requests? | The one with the live stream, which is the only failure detector. Requests end with it. | A connection pool over all gateways waits for a timeout on each idle connection to a dead machine. |
 | How is the backlog read? | As a stream that the hub reads slowly. | Pages: a cursor does not advance past events from memory in every case, so a page could repeat forever. |
-| What is paced? | Only events that the live stream has not delivered. | Pacing all would cap a whole metro at 200 events a second. |
+| What is paced? | Only events that the live stream has not delivered, and audit entries at a rate of their own (2,000 a second). | Pacing all would cap a whole metro at 200 events a second. So did audit entries at first: each view in a station has one, and the ordered stream held alerts behind them. |
 | Which users does a cell get? | Those of the sites that an admin of the hub has allowed, at the cost of one command for each site. | Those of all sites that it reports: a stolen cell would report every site and get every station's password hashes. Those that it was the first to report, which I built first: it could still claim a site that had users and no camera anywhere. |
 | Who creates a cell's API and enrollment tokens? | Only its local admins. | Forwarded callers too, as at first: the cell has no account to bind the token to, so it outlived the hub's user. |
 | How do audit entries resume? | A cell publishes a copy of a resumable type. | Making `audit` resumable would change every existing store and every feed's memory. |
@@ -64,7 +65,7 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 
 - Each event is written once for each hub gateway, and once more by the synchronizer.
 - Each cell has its own subscription for updates. After all gateways restart, each reads the hub's log from its checkpoint, four at a time.
-- The hub does not know a cell's revoked node certificates. A revoked gateway of the cell that can intercept the link would learn that cell's secret: create a new token after a theft.
+- A thief who controls the link from before the revocation can hide it from the hub, and forge that cell's events. `cell remove` ends that.
 
 ## Where the time goes
 
