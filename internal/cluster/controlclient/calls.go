@@ -7,10 +7,14 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
-// camerasPerCall bounds the time for which the leader executes one request.
-const camerasPerCall = 250
+// camerasPerCall and putsPerCall bound the time for which the leader executes one request.
+const (
+	camerasPerCall = 250
+	putsPerCall    = 1000
+)
 
 // FetchCamera reads any camera linearizably.
 func (c *Client) FetchCamera(ctx context.Context, id string) (cluster.Camera, error) {
@@ -59,6 +63,18 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return *response.Status, nil
 }
 
+// PollStatus is GetStatus, except that the leader gives all gateways one status for a time in proportion to its size.
+func (c *Client) PollStatus(ctx context.Context) (status Status, err error) {
+	response, err := c.call(ctx, Request{GetStatus: true, AcceptsSharedStatus: c.HasClusterVersion(cluster.FormatVersion3)})
+	if err != nil {
+		return status, err
+	} else if response.Status != nil {
+		return *response.Status, nil
+	}
+	err = rpc.DecodeCompressed(response.SharedStatus, &status)
+	return status, err
+}
+
 // PutCamera admits or updates one camera, whose spec the caller has validated and given defaults. A
 // refusal is an *Error that matches ErrRefused and names the Resource.
 func (c *Client) PutCamera(ctx context.Context, put CameraPut) (PutResult, error) {
@@ -75,13 +91,14 @@ func (c *Client) PutCamera(ctx context.Context, put CameraPut) (PutResult, error
 // PutCameras admits or updates cameras in order and returns one result for each. With dryRun it
 // stores nothing. After an error, the results cover the cameras that were processed.
 func (c *Client) PutCameras(ctx context.Context, puts []CameraPut, dryRun bool) ([]PutResult, error) {
-	chunkSize := camerasPerCall
+	chunkSize := putsPerCall
 	if dryRun { // Later cameras must see the demand of earlier ones, which is not stored.
 		chunkSize = max(len(puts), 1)
 	}
 	var results []PutResult
 	for chunk := range slices.Chunk(puts, chunkSize) {
-		response, err := c.call(ctx, Request{PutCameras: &PutCamerasRequest{Puts: chunk, DryRun: dryRun}})
+		isContinued := len(results)+len(chunk) < len(puts)
+		response, err := c.call(ctx, Request{PutCameras: &PutCamerasRequest{Puts: chunk, DryRun: dryRun}, isContinued: isContinued})
 		if err != nil {
 			return results, err
 		}

@@ -49,6 +49,8 @@ type Request struct {
 	Forwarded               bool                  `cbor:"Forwarded,omitempty"` // a follower relayed it
 	// Generation is the highest that the sender has seen.
 	Generation cluster.ControlGeneration `cbor:"Generation,omitzero"`
+	// isContinued means that the caller waits for its view only after a later request.
+	isContinued bool
 
 	FetchCameras         *FetchCamerasRequest `cbor:"FetchCameras,omitempty"`
 	FetchNodes           bool                 `cbor:"FetchNodes,omitempty"`
@@ -75,6 +77,8 @@ type Request struct {
 	StoredRevision       int64                `cbor:"StoredRevision,omitempty"` // see ReportStoredRevision
 	AcceptCredentials    bool                 `cbor:"AcceptCredentials,omitempty"`
 
+	// AcceptsSharedStatus lets the leader answer GetStatus with Response.SharedStatus.
+	AcceptsSharedStatus bool `cbor:"AcceptsSharedStatus,omitempty"`
 	// AccessRevision makes FetchRevision also return Response.AccessCopies for that revision.
 	AccessRevision int64 `cbor:"AccessRevision,omitempty"`
 	// Guards are other documents that must have the given revisions for PutDocument or DeleteDocument to apply.
@@ -93,6 +97,8 @@ type Response struct {
 	Document      *Document              `cbor:"Document,omitempty"`
 	Status        *Status                `cbor:"Status,omitempty"`
 	RepairTargets []cluster.RepairTarget `cbor:"RepairTargets,omitempty"`
+	// SharedStatus replaces Status with the rpc.EncodeCompressed of a recent one, whose reports lack their long lists.
+	SharedStatus []byte `cbor:"SharedStatus,omitempty"`
 	// OmittedIDCount is the number of final FetchCamerasRequest.IDs that did not fit. It is zero before cluster.FormatVersion3.
 	OmittedIDCount int `cbor:"OmittedIDCount,omitempty"`
 	// IsMerged means that a MergeControlSnapshot may have changed the state.

@@ -114,7 +114,7 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 				return response, nil
 			}
 			// A takeover works from the response, and a busy leader's views can be seconds behind.
-			if isTakeoverStep(&request, &response) {
+			if isTakeoverStep(&request, &response) || request.isContinued {
 				return response, nil
 			}
 			if err := c.waitForResult(ctx, &response); err != nil && request.getChangeTarget() != "" {

@@ -100,6 +100,8 @@ type Status struct {
 	Nodes         []NodeStatus     `cbor:"Nodes"` // sorted by name
 	Resources     []ResourceStatus `cbor:"Resources"`
 	Warnings      []Warning        `cbor:"Warnings"`
+	// IsShared means that the status can be older than the call that returned it.
+	IsShared bool `cbor:"IsShared,omitempty"`
 }
 
 // NodeStatus is a node's registration and its last heartbeat.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
@@ -22,6 +23,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/role/gateway/monitor"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -48,6 +50,7 @@ type clusterAccess struct {
 type shard struct {
 	clusterAccess
 	FirstMachine, MachineCount int
+	Roles                      []cluster.Role
 }
 
 func getNodeName(role cluster.Role, machine int) string { return fmt.Sprint(role, "-", machine) }
@@ -91,7 +94,7 @@ func runEmulator(ctx context.Context) error {
 	var nodes []*emulatedNode
 	var server *rpc.Server
 	for machine := machines.FirstMachine; machine < machines.FirstMachine+machines.MachineCount; machine++ {
-		for _, role := range machineRoles {
+		for _, role := range machines.Roles {
 			env, err := machines.newEnvironment(role, machine, server)
 			if err != nil {
 				return err
@@ -159,7 +162,10 @@ func (n *emulatedNode) run(ctx context.Context) {
 	client, err := controlclient.Connect(ctx, n.env, controlclient.Options{Capacity: capacity, Report: n.buildReport})
 	if err != nil {
 		return
-	} else if fmt.Println(connectedLine); n.env.Role != cluster.RoleCapture {
+	} else if fmt.Println(connectedLine); n.env.Role == cluster.RoleGateway {
+		monitor.NewCluster(client, n.env.Clock, func(api.Health) {}).Run(ctx)
+	}
+	if n.env.Role != cluster.RoleCapture {
 		return
 	}
 	n.client = client
@@ -237,6 +243,8 @@ func (n *emulatedNode) buildReport() cluster.NodeReport {
 			report.Usage = append(report.Usage, cluster.UsageBucket{End: end, Bytes: 1e13 / usageBucketCount})
 		}
 		return cluster.NodeReport{Record: report}
+	case cluster.RoleGateway:
+		return cluster.NodeReport{}
 	case cluster.RoleDetect:
 		return cluster.NodeReport{Detect: &cluster.DetectReport{WorkerCount: 1, CapacityFramesPerSecond: 300}}
 	}

@@ -18,6 +18,7 @@ type options struct {
 	Machines     int    `default:"600" help:"Converged machines, each with a capture, a record and a detect node."`
 	Cameras      int    `help:"Default: 40 for each machine."`
 	OldEpochs    int    `help:"Sealed epochs of each camera, spread over 14 days."`
+	Gateways     int    `help:"Further gateways, which watch the whole state and poll the status."`
 	Executable   string `default:"bin/faircam" type:"existingfile" help:"The program of the control nodes."`
 	Directory    string `type:"existingdir" help:"Where the temporary data and logs go. Default: the system's directory."`
 	ControlCPUs  string `name:"control-cpus" help:"The CPU list of the control nodes, as for taskset."`

@@ -22,6 +22,7 @@ import (
 
 const (
 	machinesPerEmulator = 160
+	gatewaysPerEmulator = 10
 	phaseTimeout        = 3 * time.Minute
 	// settleDuration follows each phase. It exceeds the time after which any node is taken for down.
 	settleDuration = 5 * time.Second
@@ -57,8 +58,8 @@ func runPhases(ctx context.Context, parsed options) error {
 	if err := r.start(ctx, directory, &reservations); err != nil {
 		return err
 	}
-	fmt.Printf("%d machines, %d cameras, %d old epochs each\n%-20s %8s %14s %13s %16s %11s %14s %14s %12s\n", r.Machines, r.Cameras,
-		r.OldEpochs, "phase", "seconds", "false failures", "leader cores", "follower cores", "leader MiB", "gateway cores", "gateway MiB", "emulator late")
+	fmt.Printf("%d machines, %d cameras, %d old epochs each\n%-20s %8s %14s %13s %16s %11s %12s %14s %14s %12s\n", r.Machines, r.Cameras,
+		r.OldEpochs, "phase", "seconds", "false failures", "leader cores", "follower cores", "leader MiB", "leader MB/s", "gateway cores", "gateway MiB", "emulator late")
 	for _, phase := range []struct {
 		name string
 		run  func(context.Context) error
@@ -88,9 +89,15 @@ func (r *rig) start(ctx context.Context, directory string, reservations *loopbac
 	} else if r.controlNodes, err = planControlNodes(r.options, &access, reservations); err != nil {
 		return err
 	}
-	shards := []shard{{access, 0, 1}, {access, 1, 1}, {access, machinesPerRack, machinesPerRack}, {access, 2, machinesPerRack - 2}}
+	shards := []shard{
+		{access, 0, 1, machineRoles}, {access, 1, 1, machineRoles}, {access, machinesPerRack, machinesPerRack, machineRoles},
+		{access, 2, machinesPerRack - 2, machineRoles},
+	}
 	for first := 2 * machinesPerRack; first < r.Machines; first += machinesPerEmulator {
-		shards = append(shards, shard{access, first, min(machinesPerEmulator, r.Machines-first)})
+		shards = append(shards, shard{access, first, min(machinesPerEmulator, r.Machines-first), machineRoles})
+	}
+	for first := 0; first < r.Gateways; first += gatewaysPerEmulator {
+		shards = append(shards, shard{access, r.Machines + 1 + first, min(gatewaysPerEmulator, r.Gateways-first), []cluster.Role{cluster.RoleGateway}})
 	}
 	for _, machines := range shards {
 		started, err := startEmulator(r.EmulatorCPUs, machines, &r.emulatorProgress)
@@ -125,9 +132,9 @@ func (r *rig) measurePhase(ctx context.Context, name string, run func(context.Co
 	ctx, cancel := context.WithTimeout(ctx, phaseTimeout)
 	defer cancel()
 	const cpuSeconds = "process_cpu_seconds_total"
-	previousCPU := map[string]float64{}
+	previousCPU, previousBytes := map[string]float64{}, map[string]float64{}
 	for _, node := range r.controlNodes {
-		previousCPU[node.name] = node.fetchMetrics(ctx)[cpuSeconds]
+		previousCPU[node.name], previousBytes[node.name] = node.fetchMetrics(ctx)[cpuSeconds], node.readWrittenBytes()
 		if r.Profiles != "" {
 			go r.saveProfile(ctx, node, name)
 		}
@@ -139,23 +146,24 @@ func (r *rig) measurePhase(ctx context.Context, name string, run func(context.Co
 	}
 	duration := time.Since(start)
 	concurrency.Sleep(ctx, settleDuration)
-	var leaderCores, followerCores, leaderBytes float64
+	var leaderCores, followerCores, leaderBytes, leaderRate float64
 	downCount := 0
 	for _, node := range r.controlNodes {
 		metrics := node.fetchMetrics(ctx)
 		if metrics["process_start_time_seconds"] > float64(start.Unix()-1) {
-			previousCPU[node.name] = 0
+			previousCPU[node.name], previousBytes[node.name] = 0, 0
 		}
 		cores := (metrics[cpuSeconds] - previousCPU[node.name]) / time.Since(start).Seconds()
 		if metrics["faircam_control_is_leader"] == 1 {
 			leaderCores, leaderBytes = cores, metrics["process_resident_memory_bytes"]
+			leaderRate = (node.readWrittenBytes() - previousBytes[node.name]) / time.Since(start).Seconds()
 		} else {
 			followerCores = max(followerCores, cores)
 		}
 		downCount += node.countLogLines("node is down")
 	}
-	fmt.Printf("%-20s %8.2f %14d %13.2f %16.2f %11.0f %14.2f %14d %11.2f s\n", name, duration.Seconds(), max(downCount-r.failureCount, 0),
-		leaderCores, followerCores, leaderBytes/(1<<20), (measure.GetOwnCPUTime()-previousOwnCPU).Seconds()/time.Since(start).Seconds(),
+	fmt.Printf("%-20s %8.2f %14d %13.2f %16.2f %11.0f %12.1f %14.2f %14d %11.2f s\n", name, duration.Seconds(), max(downCount-r.failureCount, 0),
+		leaderCores, followerCores, leaderBytes/(1<<20), leaderRate/1e6, (measure.GetOwnCPUTime()-previousOwnCPU).Seconds()/time.Since(start).Seconds(),
 		getLiveHeapBytes()>>20, time.Duration(r.maxLateness.Load()).Seconds())
 	r.failureCount = max(r.failureCount, downCount)
 	return ctx.Err()
@@ -210,7 +218,8 @@ func (r *rig) registerMachines(ctx context.Context) error {
 	}
 	return waitUntil(ctx, 200*time.Millisecond, func() bool {
 		nodes := slices.DeleteFunc(r.gateway.ListNodes(""), func(node cluster.Node) bool { return node.DownSince != 0 })
-		return len(nodes) == controlNodeCount+1+len(machineRoles)*r.Machines && r.connectedCount.Load() == int64(len(machineRoles)*r.Machines)
+		emulatedCount := len(machineRoles)*r.Machines + r.Gateways
+		return len(nodes) == controlNodeCount+1+emulatedCount && r.connectedCount.Load() == int64(emulatedCount)
 	})
 }
 

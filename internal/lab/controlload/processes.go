@@ -119,6 +119,13 @@ func (n *controlNode) fetchMetrics(ctx context.Context) map[string]float64 {
 	return values
 }
 
+// readWrittenBytes counts sockets and files. It is zero for a node that is down.
+func (n *controlNode) readWrittenBytes() (writtenBytes float64) {
+	counters, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", n.command.Process.Pid))
+	_, _ = fmt.Sscanf(string(counters), "rchar: %f\nwchar: %f", new(float64), &writtenBytes)
+	return writtenBytes
+}
+
 func (n *controlNode) countLogLines(text string) int {
 	log, _ := os.ReadFile(n.logPath) // start has created it.
 	return strings.Count(string(log), text)

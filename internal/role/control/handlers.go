@@ -52,6 +52,9 @@ func (s *server) handleWatch(ctx context.Context, request controlclient.WatchReq
 	s.metrics.watches.Inc()
 	defer s.metrics.watches.Dec()
 	peer := rpc.GetPeer(ctx)
+	if peer.Role == cluster.RoleGateway {
+		rpc.CompressReplies(ctx)
+	}
 	return replica.serveWatch(ctx, newWatcher(peer.Name, peer.Role, request),
 		func(update controlclient.ViewUpdate) error {
 			// A replica that was empty when the watch began learns of a suspension only with the state.

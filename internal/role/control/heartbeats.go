@@ -22,6 +22,8 @@ const (
 	maxRefusalDelay = 300 * time.Millisecond
 	// largeClusterNodeCount is the size from which the leader's CPU matters. Followers then also serve watches.
 	largeClusterNodeCount = 256
+	// maxLeaderGatewayCount is the number of gateways above which they watch followers too, since each is sent every change.
+	maxLeaderGatewayCount = 12
 )
 
 func (s *server) handleHeartbeat(ctx context.Context, peer rpc.Peer, heartbeat *controlclient.Heartbeat) controlclient.HeartbeatReply {
@@ -57,10 +59,12 @@ func (s *server) handleHeartbeat(ctx context.Context, peer rpc.Peer, heartbeat *
 }
 
 // chooseWatchAddress returns a working follower for a record or detect node of a large cluster, or "". Capture nodes and
-// gateways watch their route, because a failed follower would delay a failover or a client's request.
+// a few gateways watch their route, because a failed follower would delay a failover or a client's request.
 func (p *publishedState) chooseWatchAddress(heartbeat *controlclient.Heartbeat, monitor *monitor) string {
+	role := heartbeat.CallerRole
+	isOneOfManyGateways := role == cluster.RoleGateway && len(p.topology.ListNodes(role)) > maxLeaderGatewayCount
 	if len(p.nodes) < largeClusterNodeCount || !p.settings.HasClusterVersion(cluster.FormatVersion3) ||
-		heartbeat.CallerRole != cluster.RoleRecord && heartbeat.CallerRole != cluster.RoleDetect {
+		role != cluster.RoleRecord && role != cluster.RoleDetect && !isOneOfManyGateways {
 		return ""
 	}
 	var addresses []string

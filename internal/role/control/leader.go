@@ -37,10 +37,11 @@ type pendingRequest struct {
 // leader is the writer and the failure detector that run on the raft leader.
 type leader struct {
 	*server
-	replica    *replica
-	monitor    *monitor
-	requests   chan *pendingRequest
-	dryRunSlot *semaphore.Weighted
+	replica      *replica
+	monitor      *monitor
+	requests     chan *pendingRequest
+	dryRunSlot   *semaphore.Weighted
+	sharedStatus sharedStatus
 
 	// Only the writer's goroutine uses these.
 	controller     *controller
@@ -96,6 +97,8 @@ func (l *leader) submitRequest(ctx context.Context, request *controlclient.Reque
 	}
 	if isLargeDryRun(request) {
 		return l.executeLargeDryRun(ctx, request)
+	} else if request.GetStatus && request.AcceptsSharedStatus {
+		return l.getSharedStatus(ctx, request)
 	}
 	return l.waitForBatch(&pendingRequest{ctx: ctx, request: request})
 }

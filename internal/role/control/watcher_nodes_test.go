@@ -105,6 +105,11 @@ func TestFollowersServeOnlyTheRecordAndDetectNodesOfALargeCluster(t *testing.T) 
 		h.store.storeNode(cluster.Node{Name: "control-4", Role: cluster.RoleControl, State: cluster.NodeActive, DownSince: 1})
 		require.Equal(t, map[string]bool{"control-1": true, "control-2": true}, listAddresses(cluster.RoleRecord))
 		require.Equal(t, map[string]bool{"": true}, listAddresses(cluster.RoleCapture))
+		for index := range maxLeaderGatewayCount + 1 {
+			require.Equal(t, map[string]bool{"": true}, listAddresses(cluster.RoleGateway))
+			h.store.storeNode(cluster.Node{Name: fmt.Sprint("gateway-", index), Role: cluster.RoleGateway})
+		}
+		require.Equal(t, map[string]bool{"control-1": true, "control-2": true}, listAddresses(cluster.RoleGateway))
 	})
 }
 

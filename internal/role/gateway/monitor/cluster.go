@@ -17,9 +17,11 @@ import (
 const (
 	pollInterval = 500 * time.Millisecond
 	pollTimeout  = 2 * time.Second
-	// maxNodeStatusRate bounds the entries per second that the leader builds and sends for the polls of all gateways.
-	// Each poll has one for every node, and delays the planner and every other request (journal/cluster-size.md).
+	// maxNodeStatusRate bounds the entries per second that the leader sends for the polls of all gateways. Each poll has one
+	// for every node (journal/cluster-size.md).
 	maxNodeStatusRate = 4000
+	// sharedStatusFactor raises that rate from cluster.FormatVersion3 on, since the gateways share one compressed status.
+	sharedStatusFactor = 3
 )
 
 // Control is the part of *controlplane.Client that monitoring reads.
@@ -33,6 +35,7 @@ type Control interface {
 	GetSettings() cluster.Settings
 	GetSiteLocation(site string) *time.Location
 	GetStatus(ctx context.Context) (controlclient.Status, error)
+	PollStatus(ctx context.Context) (controlclient.Status, error)
 }
 
 // Cluster polls the control leader, keeps a history and reports problems as they begin and end. It
@@ -44,7 +47,8 @@ type Cluster struct {
 	warningSources []func() []controlclient.Warning
 	cells          Cells // may be nil
 	// refreshMutex orders refreshes, so that an older reply never replaces a newer one.
-	refreshMutex sync.Mutex
+	refreshMutex     sync.Mutex
+	latestReportTime clock.Time
 
 	mutex   sync.Mutex
 	status  api.Status
@@ -73,8 +77,15 @@ func (c *Cluster) SetCells(cells Cells) { c.cells = cells }
 
 // Run refreshes the status periodically until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
-	for concurrency.Sleep(ctx, computePollInterval(c.control.ListNodes(""))) {
-		c.Refresh(ctx)
+	for {
+		interval := computePollInterval(c.control.ListNodes(""))
+		if c.control.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
+			interval = max(pollInterval, interval/sharedStatusFactor)
+		}
+		if !concurrency.Sleep(ctx, interval) {
+			return
+		}
+		c.updateStatus(ctx, c.control.PollStatus)
 	}
 }
 
@@ -89,15 +100,18 @@ func computePollInterval(nodes []cluster.Node) time.Duration {
 }
 
 // Refresh reads the leader's status now.
-func (c *Cluster) Refresh(ctx context.Context) {
+func (c *Cluster) Refresh(ctx context.Context) { c.updateStatus(ctx, c.control.GetStatus) }
+
+func (c *Cluster) updateStatus(ctx context.Context, readStatus func(context.Context) (controlclient.Status, error)) {
 	c.refreshMutex.Lock()
 	defer c.refreshMutex.Unlock()
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	report, err := c.control.GetStatus(pollContext)
-	if ctx.Err() != nil {
+	report, err := readStatus(pollContext)
+	if ctx.Err() != nil || err == nil && report.IsShared && report.Time < c.latestReportTime {
 		return
 	}
+	c.latestReportTime = report.Time
 	if err != nil {
 		report = buildReportFromView(c.control)
 	}
