@@ -264,6 +264,8 @@ type WatchRequest struct {
 	// ReferencedNodes has the nodes that the cameras of a record node's view refer to. It saves control from reading the epochs
 	// of those that are unchanged.
 	ReferencedNodes []string `cbor:"ReferencedNodes,omitempty"`
+	// ViewNodes has the names of the view's nodes, from cluster.FormatVersion3 on. It allows ViewUpdate.KeepsNodes.
+	ViewNodes []string `cbor:"ViewNodes,omitempty"`
 }
 
 // ViewUpdate is one message of a watch. A message with More carries only Cameras of the next one or, from
@@ -272,6 +274,8 @@ type ViewUpdate struct {
 	More bool `cbor:"More,omitempty"`
 	// Snapshot marks an update that lists the whole view. Objects that it omits are deleted.
 	Snapshot bool `cbor:"Snapshot,omitempty"`
+	// KeepsNodes exempts the nodes from Snapshot: the update has only their changes since WatchRequest.Revision.
+	KeepsNodes bool `cbor:"KeepsNodes,omitempty"`
 	// NeedsRecovery means that the control state has lost changes made after revision LostAfter, and
 	// that the caller's view contains some.
 	NeedsRecovery bool  `cbor:"NeedsRecovery,omitempty"`

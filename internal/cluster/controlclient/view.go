@@ -95,7 +95,7 @@ func (v *view) applyCameras(update *ViewUpdate) (changedIDs []string) {
 
 func (v *view) applyNodes(update *ViewUpdate) (changed bool) {
 	deletedNames := update.DeletedNodes
-	if update.Snapshot {
+	if update.Snapshot && !update.KeepsNodes {
 		deletedNames = slices.Collect(maps.Keys(v.nodes))
 	}
 	for _, name := range deletedNames {
@@ -124,6 +124,16 @@ func (v *view) applyDocuments(update *ViewUpdate) (changed bool) {
 		v.documents[documentKey{document.Kind, document.Key}] = document
 	}
 	return update.Snapshot || len(update.Documents) > 0 || len(update.DeletedDocuments) > 0
+}
+
+// listNodeNames returns WatchRequest.ViewNodes.
+func (v *view) listNodeNames() []string {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	if !v.settings.HasClusterVersion(cluster.FormatVersion3) {
+		return nil
+	}
+	return slices.Collect(maps.Keys(v.nodes))
 }
 
 func (v *view) addOtherNodes(nodes []cluster.Node) {

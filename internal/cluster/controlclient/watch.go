@@ -60,7 +60,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: generation,
 		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
-		ReferencedNodes: slices.Collect(maps.Keys(referenced)),
+		ReferencedNodes: slices.Collect(maps.Keys(referenced)), ViewNodes: c.view.listNodeNames(),
 	},
 		func(update ViewUpdate) error {
 			if c.getGeneration().Number != generation.Number { // A follower of the former one may still serve.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/cluster/rpc"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -29,6 +31,9 @@ const (
 	fullAuditInterval = 10 * time.Minute
 	inventoryTimeout  = 3 * time.Second
 	camerasPerQuery   = 250
+	// maxQueryRate, in queries per second, holds an audit to about one of the leader's cores.
+	maxQueryRate  = 250_000
+	maxQueryBurst = 10_000
 )
 
 // inventoryFetcher calls controlclient.ListInventoriesMethod on a record node.
@@ -84,7 +89,11 @@ func newAuditSchedule() *auditSchedule {
 }
 
 func newInventoryFetcher(ctx context.Context, client *rpc.Client) inventoryFetcher {
+	limiter := rate.NewLimiter(maxQueryRate, maxQueryBurst)
 	return func(member cluster.Node, queries []controlclient.InventoryQuery) ([]controlclient.EpochInventory, error) {
+		if err := limiter.WaitN(ctx, min(len(queries), maxQueryBurst)); err != nil {
+			return nil, err
+		}
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
 		return controlclient.ListInventoriesMethod.Call(ctx, client, member.Address, queries)

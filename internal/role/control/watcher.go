@@ -40,7 +40,7 @@ func newWatcher(name string, role cluster.Role, request controlclient.WatchReque
 	w := &watcher{
 		name: name, role: role, knownRevision: request.Revision, knownLeader: request.LeaderRevision,
 		knownGeneration: request.ViewGeneration, wake: make(chan struct{}, 1), changedKeys: map[string]struct{}{},
-		nodeView:  nodeView{referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{}},
+		nodeView:  nodeView{referencedNodes: map[string]struct{}{name: {}}, sentNodes: map[string]int64{}, knownNodes: request.ViewNodes},
 		sentHolds: map[string][]cluster.Hold{},
 	}
 	// A record node gets only its own few epochs of each camera.
@@ -126,6 +126,9 @@ func (w *watcher) completeUpdate(changes viewChanges, topology *placement.Topolo
 	for _, id := range update.DeletedCameras {
 		delete(w.sentEpochs, id)
 		delete(w.sentHolds, id)
+	}
+	if update.Snapshot {
+		w.adoptKnownNodes(update, topology)
 	}
 	if referencedCount != len(w.referencedNodes) {
 		w.addNodes(update, topology, nil)

@@ -22,6 +22,21 @@ type nodeView struct {
 	sentNodes       map[string]int64    // revisions by name
 	sentSubset      controlclient.Subset
 	sentTopology    *placement.Topology
+	knownNodes      []string // controlclient.WatchRequest.ViewNodes, until the snapshot
+}
+
+// adoptKnownNodes makes the snapshot omit the unchanged nodes that the view has. With a long history, that is every record node.
+func (w *watcher) adoptKnownNodes(snapshot *controlclient.ViewUpdate, topology *placement.Topology) {
+	snapshot.KeepsNodes = w.knownRevision != 0 && len(w.knownNodes) > 0
+	for index := 0; index < len(w.knownNodes) && snapshot.KeepsNodes; index++ {
+		name := w.knownNodes[index]
+		if node := topology.FindNode(name); node != nil && node.Revision <= w.knownRevision {
+			w.sentNodes[name] = node.Revision
+		} else {
+			w.sentNodes[name] = -1
+		}
+	}
+	w.knownNodes = nil
 }
 
 // addNodes adds what differs from the sent nodes. changedNames has the nodes that differ between topology and sentTopology,

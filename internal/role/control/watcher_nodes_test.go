@@ -139,3 +139,31 @@ func TestResumedWatchOfARecordNodeListsTheSameView(t *testing.T) {
 		require.ElementsMatch(t, first.Nodes, resumed.Nodes)
 	})
 }
+
+func TestResumedWatchSendsOnlyTheChangesOfKnownNodes(t *testing.T) {
+	runHarness(t, 2, 5, 1, func(t *testing.T, h *harness) {
+		request := controlclient.WatchRequest{
+			Revision: h.store.header.Revision, LeaderRevision: h.store.header.Settings.LeaderRevision,
+			ViewNodes: []string{"capture-0", "record-0", "record-1", "record-2", "record-3", "deleted"},
+		}
+		h.store.storeNode(h.store.nodes["record-1"])
+		changed := h.store.nodes["record-0"]
+		changed.Address = "changed"
+		h.store.storeNode(changed)
+		listSentNames := func(update *controlclient.ViewUpdate) (names []string) {
+			for _, node := range update.Nodes {
+				names = append(names, node.Name)
+			}
+			return names
+		}
+		resumed := newWatcher("capture-0", cluster.RoleCapture, request).buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{})
+		require.True(t, resumed.KeepsNodes)
+		require.ElementsMatch(t, []string{"record-0", "record-1", "record-4"}, listSentNames(resumed))
+		require.Equal(t, []string{"deleted"}, resumed.DeletedNodes)
+
+		request.LeaderRevision++ // The state does not continue the view's history.
+		whole := newWatcher("capture-0", cluster.RoleCapture, request).buildUpdate(&h.store.state, h.store.getLayout().Topology, cameraIndex{})
+		require.False(t, whole.KeepsNodes)
+		require.Len(t, whole.Nodes, 6)
+	})
+}
