@@ -18,7 +18,7 @@ type OutputCommand struct {
 	List     outputListCommand     `cmd:"" help:"List outputs with the state of their deliveries."`
 	Test     outputTestCommand     `cmd:"" help:"Send one test message."`
 	Refusals outputRefusalsCommand `cmd:"" help:"List the events that the receiver refused."`
-	Retry    outputRetryCommand    `cmd:"" help:"Send the refused events again."`
+	Retry    outputRetryCommand    `cmd:"" help:"Send the refused events again, and end the delays that the receiver has requested."`
 	Dismiss  outputDismissCommand  `cmd:"" help:"Give up the refused events, or those that are being retried."`
 	Remove   outputRemoveCommand   `cmd:"" help:"Delete an output with its undelivered events."`
 	Options  `embed:""`

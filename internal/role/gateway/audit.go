@@ -43,9 +43,11 @@ type auditService struct {
 	directory   *cameraDirectory
 	eventReader *eventReader
 	hub         *hub.Service
+	routes      *router
 }
 
 func (s *auditService) addRoutes(routes *router) {
+	s.routes = routes
 	addRoute(routes, route{
 		id: "list_audit_entries", method: http.MethodGet, path: "/audit", role: auth.RoleAdmin,
 		servesRecordings: true,
@@ -92,6 +94,9 @@ func (s *auditService) listAuditEntries(call *request, input *listAuditInput) (*
 		}
 		return entries, nil
 	})
+	if err == nil && len(entries) == 0 && input.Action != "" && input.Cursor == "" { // The log can have those of an earlier release.
+		err = checkAction(input.Action, s.routes.operationIDs)
+	}
 	if err != nil {
 		return nil, err
 	}

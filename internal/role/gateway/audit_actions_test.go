@@ -28,3 +28,16 @@ func TestSearchForSignedExportsFindsThoseOfSeveralCameras(t *testing.T) {
 	}
 	require.Empty(t, listPages[api.AuditEntry](t, f.client, "/audit", "action=view_live"))
 }
+
+func TestMistypedActionIsRefusedWithTheSimilarOnes(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, action := range []string{"export-evidence", "Export_Evidence", "exprt_evidence"} {
+		response := f.get("/audit?action=" + action)
+		require.Equal(t, http.StatusUnprocessableEntity, response.status, response.body)
+		require.Contains(t, response.body, "such as export_evidence,")
+	}
+	for action, related := range relatedActions {
+		require.Subset(t, f.server.router.operationIDs, append([]string{action}, related...))
+	}
+}

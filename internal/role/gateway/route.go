@@ -177,6 +177,7 @@ func (r *router) buildOperation(declaration *route) huma.Operation {
 	if declaration.public == (declaration.role != "") {
 		panic("gateway: route " + declaration.id + " must set exactly one of role and public")
 	}
+	r.operationIDs = append(r.operationIDs, declaration.id)
 	operation := huma.Operation{
 		OperationID: declaration.id, Method: declaration.method, Path: declaration.path, Summary: declaration.summary,
 		Tags:          []string{strings.Split(declaration.path, "/")[1]},

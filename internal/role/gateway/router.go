@@ -38,6 +38,7 @@ type router struct {
 	bodySlots        bodySlots
 	responseSeconds  *prometheus.HistogramVec
 	errorLogThrottle rate.Sometimes
+	operationIDs     []string
 }
 
 // newRouter returns a router that serves the console and the monitoring routes.

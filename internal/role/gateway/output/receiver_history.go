@@ -17,6 +17,15 @@ func (d *definition) getReceiverID() receiverID {
 	return receiverID(fmt.Sprintf("%x", sha256.Sum256([]byte(d.ID+d.Spec.URL))))
 }
 
+// getDeferralID is the ID under which the receiver's Retry-After counts. An operator's retry changes it, so no gateway's copy
+// of an earlier delay applies.
+func (d *definition) getDeferralID() receiverID {
+	if d.RetryBefore == 0 {
+		return d.getReceiverID()
+	}
+	return receiverID(fmt.Sprint(d.getReceiverID(), "-", int64(d.RetryBefore)))
+}
+
 // receiverHistory is what one receiver has replied. It outlives a worker, which each change of the output, retry and
 // dismissal replaces, and the other gateways copy its retryTimes.
 type receiverHistory struct {
@@ -98,7 +107,7 @@ func (s *Service) getHistory(id receiverID) *receiverHistory {
 func (s *Service) pruneHistories(definitions []definition) {
 	isCurrent := map[receiverID]bool{}
 	for _, stored := range definitions {
-		isCurrent[stored.getReceiverID()] = true
+		isCurrent[stored.getReceiverID()], isCurrent[stored.getDeferralID()] = true, true
 	}
 	maps.DeleteFunc(s.histories, func(id receiverID, _ *receiverHistory) bool { return !isCurrent[id] })
 }

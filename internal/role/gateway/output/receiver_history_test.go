@@ -72,6 +72,18 @@ func TestRetryAfterOutlivesTheWorkerForItsCameraAndURL(t *testing.T) {
 	})
 }
 
+func TestOperatorsRetryEndsRetryAfterOnEveryGateway(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		first := deferCamera(t)
+		retried, staleDelays := first.definition, first.service.listRetryDelays()
+		retried.RetryBefore = first.service.options.Clock.Now()
+		second := newWorker(t.Context(), first.service, retried, progress{})
+		second.sender = fixedSender{}
+		first.service.mergeRetryDelays(staleDelays)
+		require.Zero(t, measureDelivery(second, &cluster.Event{Camera: "deferred"}))
+	})
+}
+
 func TestRetryAfterOutlivesTheGateway(t *testing.T) {
 	var delay time.Duration
 	clocktest.Run(t, func(t *testing.T) {

@@ -38,7 +38,8 @@ type worker struct {
 	startedAt   clock.Time
 	logThrottle rate.Sometimes
 	// recentAlerts has the alerts that were queued last. Only the subscription's goroutine uses it.
-	recentAlerts recentAlerts
+	recentAlerts  recentAlerts
+	confirmations *receiverHistory
 
 	mutex    sync.Mutex
 	progress progress
@@ -60,14 +61,14 @@ func newWorker(ctx context.Context, service *Service, stored definition, start p
 	w.ctx, w.cancel = context.WithCancel(ctx)
 	w.logThrottle.Interval, w.readCursor = errorLogInterval, w.progress.Cursor
 	w.dispatcher = newDispatcher(w.ctx, w.sendEvent, w.storeRefusal)
-	w.dispatcher.history = service.getHistory(stored.getReceiverID())
+	w.dispatcher.history, w.confirmations = service.getHistory(stored.getDeferralID()), service.getHistory(stored.getReceiverID())
 	w.retryQueue = &retryQueue{
 		listID: stored.ID + retryQueueSuffix, store: service, dispatcher: w.dispatcher, clock: service.options.Clock,
 		isObsolete: w.isObsolete, canStore: service.canStoreRetries, unreadStart: start.RetryStart,
 		loadedIDs: map[string]bool{},
 	}
 	// An alert that was only queued is read again, and must not suppress a linked one if the output no longer selects it.
-	w.recentAlerts = w.dispatcher.history.copyConfirmedAlerts()
+	w.recentAlerts = w.confirmations.copyConfirmedAlerts()
 	w.updateProgress(func(current *progress) {
 		current.Status.Gateway = service.options.Name
 		current.ClearedBefore = max(current.ClearedBefore, stored.DismissBefore)
@@ -216,7 +217,7 @@ func (w *worker) sendEvent(ctx context.Context, event *cluster.Event) error {
 		return err
 	}
 	if event.Alert != nil {
-		w.dispatcher.history.addConfirmedAlert(event)
+		w.confirmations.addConfirmedAlert(event)
 	}
 	w.updateProgress(func(current *progress) {
 		current.Status.DeliveredCount++
