@@ -11,7 +11,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
-	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/base/version"
 	"github.com/faircam/faircam/internal/cluster"
 )
@@ -110,7 +109,7 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		}
 		// A heartbeat may be early, to share a wakeup with the other periodic work of the process.
 		if delay -= time.Since(start); err == nil && sender.registered != nil {
-			delay = min(delay, tick.GetDelay(GetHeartbeatInterval(c.role)))
+			delay = min(delay, c.getAlignedDelay())
 		}
 		if !concurrency.Sleep(ctx, delay) {
 			return

@@ -3,6 +3,7 @@ package controlclient
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -31,14 +32,41 @@ func ServeHeartbeats(server *rpc.Server, handler HeartbeatHandler) {
 	HeartbeatMethod.Handle(server, rpc.FromAnyRole, func(ctx context.Context, heartbeat Heartbeat) (HeartbeatReply, error) {
 		return handler(ctx, rpc.GetPeer(ctx), &heartbeat), nil
 	})
-	heartbeatProtocol.Handle(server, rpc.FromAnyRole, func(ctx context.Context, conn *rpc.FrameConn) {
-		for {
-			var heartbeat Heartbeat
-			if readMessage(conn, &heartbeat) != nil || writeMessage(conn, handler(ctx, conn.Peer(), &heartbeat)) != nil {
-				return
+	links := &linkServer{server: server, handler: handler}
+	heartbeatProtocol.Handle(server, rpc.FromAnyRole, links.serveLink)
+}
+
+// linkServer serves heartbeatProtocol.
+type linkServer struct {
+	server  *rpc.Server
+	handler HeartbeatHandler
+	// hostedPeers maps the Heartbeat.LinkToken of each open link to its rpc.Peer.
+	hostedPeers sync.Map
+}
+
+func (s *linkServer) serveLink(ctx context.Context, conn *rpc.FrameConn) {
+	var ownToken string
+	defer func() { s.hostedPeers.Delete(ownToken) }()
+	for {
+		var heartbeat Heartbeat
+		if readMessage(conn, &heartbeat) != nil {
+			return
+		}
+		if ownToken == "" && heartbeat.LinkToken != "" {
+			if _, isTaken := s.hostedPeers.LoadOrStore(heartbeat.LinkToken, conn.Peer()); !isTaken {
+				ownToken = heartbeat.LinkToken
 			}
 		}
-	})
+		hosted := heartbeat.Hosted
+		heartbeat.LinkToken, heartbeat.Hosted = "", nil
+		reply := s.handler(ctx, conn.Peer(), &heartbeat)
+		if reply.Err == nil && reply.LeaderAddress == "" { // Relays would delay the host's reply.
+			reply.Hosted = s.answerHosted(ctx, hosted)
+		}
+		if writeMessage(conn, reply) != nil {
+			return
+		}
+	}
 }
 
 func readMessage(conn *rpc.FrameConn, message any) error {
@@ -70,6 +98,9 @@ type heartbeatLink struct {
 	replies   chan HeartbeatReply
 	// isReplyPending means that an earlier call has given up on its reply.
 	isReplyPending bool
+	// token is the Heartbeat.LinkToken of a hosted node, and hasReplied means that the control node knows it.
+	token      string
+	hasReplied bool
 }
 
 func newHeartbeatLink(lifetime context.Context) *heartbeatLink {
@@ -137,7 +168,7 @@ func (l *heartbeatLink) call(ctx context.Context, heartbeat *Heartbeat) (Heartbe
 
 func (l *heartbeatLink) receiveReply(ctx context.Context) (HeartbeatReply, error) {
 	reply, err := receiveFromLink(ctx, l, l.replies)
-	l.isReplyPending = err != nil
+	l.isReplyPending, l.hasReplied = err != nil, l.hasReplied || err == nil
 	return reply, err
 }
 

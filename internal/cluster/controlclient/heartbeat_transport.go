@@ -75,7 +75,9 @@ func (t *heartbeatTransport) getLink(address string) *heartbeatLink {
 	link := t.links[address]
 	if link == nil || link.ctx.Err() != nil && time.Since(link.openedAt) >= minRedialInterval {
 		link = newHeartbeatLink(t.client.router.lifetime)
-		t.links[address] = link
+		if t.links[address] = link; t.client.env.IsHosted {
+			link.token = newLinkToken()
+		}
 		t.group.Go(func() { link.run(t.client.env.Client, address) })
 	}
 	return link
@@ -92,14 +94,21 @@ func (t *heartbeatTransport) call(ctx context.Context, address string, heartbeat
 	var link *heartbeatLink
 	if t.usesLinks {
 		link = t.getLink(address)
-		result.err = link.waitUntilIdle(ctx)
+		if result.err = link.waitUntilIdle(ctx); result.err == nil {
+			heartbeat.LinkToken = link.token
+			if carried, isSent := t.sendWithHost(ctx, link, address, heartbeat); isSent {
+				return carried
+			}
+		}
 	}
 	heartbeat.Time = t.client.env.Clock.Now()
 	result.address, result.sentTime, result.sentAt = address, heartbeat.Time, time.Now()
 	switch {
 	case result.err != nil:
 	case link != nil:
+		replies := t.takeHostedHeartbeats(address, &heartbeat)
 		result.HeartbeatReply, result.err = link.call(ctx, &heartbeat)
+		deliverHostedReplies(replies, result.Hosted)
 	case t.client.GetRevision() == 0 || t.client.HasClusterVersion(cluster.FormatVersion3): // The first watch needs it too.
 		result.HeartbeatReply, result.err = HeartbeatMethod.Call(ctx, t.client.env.Client, address, heartbeat)
 	default:

@@ -7,6 +7,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/fxamacker/cbor/v2"
 )
 
 // The types in this file are the wire protocol between Client and the control role. Other roles use
@@ -222,6 +223,9 @@ type Heartbeat struct {
 	Synchronized    bool          `cbor:"Synchronized"`
 	WallClockOffset time.Duration `cbor:"WallClockOffset"`
 	ClockErrorBound time.Duration `cbor:"ClockErrorBound"`
+	// LinkToken and Hosted belong to heartbeatProtocol; see hosted_heartbeats.go. Hosted has encoded values of this type.
+	LinkToken string            `cbor:"LinkToken,omitempty"`
+	Hosted    []cbor.RawMessage `cbor:"Hosted,omitempty"`
 }
 
 // HeartbeatReply is the leader's answer to a Heartbeat.
@@ -250,6 +254,8 @@ type HeartbeatReply struct {
 	Revision     int64  `cbor:"Revision,omitempty"`
 	// MeasureDisks asks a record node to measure its sustained write rate for DiskMeasurementDuration.
 	MeasureDisks bool `cbor:"MeasureDisks,omitempty"`
+	// Hosted has the encoded replies to Heartbeat.Hosted, if this node is the leader.
+	Hosted []cbor.RawMessage `cbor:"Hosted,omitempty"`
 }
 
 // WatchRequest subscribes to the part of the control state that a node needs.

@@ -8,6 +8,6 @@ func (e *Env) GetControlEnvironment() controlenv.Environment {
 		Name: e.Config.Name, Machine: e.Config.Machine, FailureDomain: string(e.Config.FailureDomain), Role: e.Config.Role,
 		Incarnation: e.Incarnation, Address: e.Config.Advertise, ControlAddresses: e.Config.Control,
 		DataDirectory: e.Config.DataDir, Logger: e.Logger, Clock: e.Clock, Client: e.Client, Server: e.Server,
-		Abort: e.abort,
+		Abort: e.abort, HostedHeartbeats: e.hostedHeartbeats, IsHosted: e.Config.IsHosted,
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/parallelism"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -40,8 +41,9 @@ type Env struct {
 	Work        Work
 	Governor    *parallelism.Governor
 
-	ready    atomic.Bool
-	lockFile *os.File
+	ready            atomic.Bool
+	lockFile         *os.File
+	hostedHeartbeats chan controlenv.HostedHeartbeat
 	// aborted ends with the cause that is passed to abort. Run then interrupts the role.
 	aborted context.Context
 	abort   context.CancelCauseFunc
@@ -66,7 +68,7 @@ func (p *process) openEnv(config Config, credentials *pki.Credentials, logger *s
 	}
 	env := &Env{
 		Incarnation: rand.Text(), Logger: logger.With("node", config.Name), Clock: clock.New(),
-		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}), Governor: p.governor,
+		Credentials: credentials, Work: cmp.Or[Work](config.Work, noWork{}), Governor: p.governor, hostedHeartbeats: p.hostedHeartbeats,
 	}
 	env.aborted, env.abort = context.WithCancelCause(context.Background())
 	env.Metrics = newRegistry(env, config.IsHosted)

@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/base/parallelism"
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 )
 
@@ -49,11 +50,14 @@ type Spec struct {
 
 // process is what the nodes of one process share.
 type process struct {
-	governor *parallelism.Governor
-	servers  rpc.LocalServers
+	governor         *parallelism.Governor
+	servers          rpc.LocalServers
+	hostedHeartbeats chan controlenv.HostedHeartbeat
 }
 
-func newProcess() *process { return &process{governor: parallelism.NewGovernor()} }
+func newProcess() *process {
+	return &process{governor: parallelism.NewGovernor(), hostedHeartbeats: make(chan controlenv.HostedHeartbeat)}
+}
 
 // Run runs host, and the hosted nodes in the same process, until ctx ends or one of them fails. The hosted nodes stop
 // after host, which needs them to hand over its cameras.

@@ -86,3 +86,14 @@ func (p *Partition) waitForUplink(byteCount int) {
 		time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, uplinkQuantum)).Delay())
 	}
 }
+
+// HasInjectedPartition reports whether the node's traffic with any other is blocked.
+func (s *Server) HasInjectedPartition() bool {
+	rules := s.partition.Rules()
+	return len(rules.BlockFrom)+len(rules.BlockTo) > 0
+}
+
+// IsPartitionedFrom reports whether the node's traffic with the named one is blocked in either direction.
+func (s *Server) IsPartitionedFrom(peerName string) bool {
+	return s.partition.isBlocked(peerName, inbound) || s.partition.isBlocked(peerName, outbound)
+}

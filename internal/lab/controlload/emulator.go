@@ -94,11 +94,13 @@ func runEmulator(ctx context.Context) error {
 	var nodes []*emulatedNode
 	var server *rpc.Server
 	for machine := machines.FirstMachine; machine < machines.FirstMachine+machines.MachineCount; machine++ {
+		hostedHeartbeats := make(chan controlenv.HostedHeartbeat)
 		for _, role := range machines.Roles {
 			env, err := machines.newEnvironment(role, machine, server)
 			if err != nil {
 				return err
 			}
+			env.HostedHeartbeats, env.IsHosted = hostedHeartbeats, role == cluster.RoleRecord || role == cluster.RoleDetect
 			nodes, server = append(nodes, &emulatedNode{env: env, cameras: map[string]*emulatedCamera{}}), env.Server
 		}
 	}
