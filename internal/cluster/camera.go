@@ -143,6 +143,9 @@ type Camera struct {
 	DisarmedUntil map[int]clock.Time `cbor:"DisarmedUntil,omitzero"`
 	// Disarms adds the start of each disarm. An entry is valid only if its end is the zone's DisarmedUntil.
 	Disarms map[int]clock.Interval `cbor:"Disarms,omitempty"`
+
+	// packed precedes Epochs in a result of EpochPacker.PackCamera, and is otherwise nil.
+	packed *packedEpochs
 }
 
 // GetEpoch returns the epoch with the given number.
@@ -151,6 +154,9 @@ func (c *Camera) GetEpoch(number uint32) (Epoch, bool) {
 		if epoch.Number == number {
 			return epoch, true
 		}
+	}
+	if c.packed != nil {
+		return c.Expand().GetEpoch(number)
 	}
 	return Epoch{}, false
 }

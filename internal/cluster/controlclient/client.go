@@ -80,6 +80,9 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 		return nil, errors.New("--control is empty: list the host:port of the control nodes")
 	}
 	c := &Client{env: env, role: env.Role, options: options, view: newView()}
+	if c.role == cluster.RoleGateway {
+		c.view.packer = &cluster.EpochPacker{}
+	}
 	c.prepared.token = newEpochToken(env.Role, options.StoresPlaintext)
 	ctx, c.abortConnect = context.WithCancelCause(ctx)
 	defer c.abortConnect(nil)

@@ -10,6 +10,12 @@ import (
 
 // GetCamera returns a camera of the view. Its slices and maps are shared and read-only.
 func (c *Client) GetCamera(id string) (cluster.Camera, bool) {
+	camera, exists := c.GetCameraHead(id)
+	return *camera.Expand(), exists
+}
+
+// GetCameraHead is GetCamera, except that on a gateway the Epochs may be only those that cluster.EpochPacker leaves.
+func (c *Client) GetCameraHead(id string) (cluster.Camera, bool) {
 	c.view.mutex.RLock()
 	defer c.view.mutex.RUnlock()
 	if camera, ok := c.view.cameras[id]; ok {
@@ -18,7 +24,7 @@ func (c *Client) GetCamera(id string) (cluster.Camera, bool) {
 	return cluster.Camera{}, false
 }
 
-// ListCameras returns the cameras of the view sorted by ID, including removed ones.
+// ListCameras returns the cameras of the view sorted by ID, including removed ones. Each is like a result of GetCameraHead.
 func (c *Client) ListCameras() []cluster.Camera {
 	c.view.mutex.RLock()
 	cameras := slices.Collect(maps.Values(c.view.cameras))

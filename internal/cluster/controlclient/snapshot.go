@@ -39,9 +39,29 @@ type snapshotFile struct {
 	BaseRevision int64 `cbor:"BaseRevision,omitempty"`
 }
 
+// storedSnapshot is encoded like snapshotFile, and expands one camera at a time.
+type storedSnapshot struct {
+	snapshotFile
+	View *storedView `cbor:"View"`
+}
+
+type storedView struct {
+	ViewUpdate
+	Cameras []storedCamera `cbor:"Cameras,omitempty"`
+}
+
+type storedCamera struct{ head *cluster.Camera }
+
+// MarshalCBOR implements cbor.Marshaler.
+func (c storedCamera) MarshalCBOR() ([]byte, error) { return cbor.Marshal(c.head.Expand()) }
+
 func encodeSnapshot(file snapshotFile) ([]byte, error) {
 	buffer := bytes.NewBufferString(snapshotHeader)
-	if err := cbor.MarshalToBuffer(file, buffer); err != nil {
+	stored := storedSnapshot{snapshotFile: file, View: &storedView{ViewUpdate: *file.View}}
+	for _, camera := range file.View.Cameras {
+		stored.View.Cameras = append(stored.View.Cameras, storedCamera{camera})
+	}
+	if err := cbor.MarshalToBuffer(stored, buffer); err != nil {
 		return nil, fmt.Errorf("encode control state: %w", err)
 	}
 	data := buffer.Bytes()

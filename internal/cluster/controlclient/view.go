@@ -12,12 +12,14 @@ type documentKey struct{ kind, key string }
 
 // view is a node's copy of the part of the control state that it needs.
 type view struct {
-	mutex     sync.RWMutex
-	revision  int64
-	watched   bool // a control node has sent the whole view since the process started
-	settings  cluster.Settings
-	subset    Subset
-	cameras   map[string]*cluster.Camera
+	mutex    sync.RWMutex
+	revision int64
+	watched  bool // a control node has sent the whole view since the process started
+	settings cluster.Settings
+	subset   Subset
+	cameras  map[string]*cluster.Camera
+	// packer is nil except on a gateway, where cameras and unsavedUpdates have its results.
+	packer    *cluster.EpochPacker
 	nodes     map[string]cluster.Node
 	documents map[documentKey]Document
 	// otherNodes have left the view or came with a reply. They are not updated, but let a caller that
@@ -56,6 +58,7 @@ func (v *view) isWatched() bool {
 
 // applyUpdate applies a complete update atomically.
 func (v *view) applyUpdate(update *ViewUpdate, fromWatch bool) {
+	v.packCameras(update.Cameras)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	update.Settings.ClusterVersion = max(update.Settings.ClusterVersion, v.settings.ClusterVersion)
@@ -71,6 +74,13 @@ func (v *view) applyUpdate(update *ViewUpdate, fromWatch bool) {
 	v.updated = make(chan struct{})
 	for subscription := range v.subscriptions {
 		subscription.addChanges(changes)
+	}
+}
+
+// packCameras replaces the elements of cameras.
+func (v *view) packCameras(cameras []*cluster.Camera) {
+	for index := 0; index < len(cameras) && v.packer != nil; index++ {
+		cameras[index] = v.packer.PackCamera(cameras[index])
 	}
 }
 
@@ -144,7 +154,7 @@ func (v *view) addOtherNodes(nodes []cluster.Node) {
 	}
 }
 
-// buildSnapshot returns the whole view as one update.
+// buildSnapshot returns the whole view as one update. Its cameras may need cluster.Camera.Expand.
 func (v *view) buildSnapshot() *ViewUpdate {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()

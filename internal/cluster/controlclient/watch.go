@@ -73,6 +73,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 				return errViewRecovered
 			}
 			internNames(update.Cameras)
+			c.view.packCameras(update.Cameras)
 			cameras, documents = append(cameras, update.Cameras...), append(documents, update.Documents...)
 			if !update.More {
 				update.Cameras, update.Documents, cameras, documents = cameras, documents, nil, nil
@@ -121,12 +122,17 @@ func (r referencedNodes) addCameras(cameras []*cluster.Camera) {
 // completeCameras adds the retained epochs and holds of the view to the cameras of update.
 func (c *Client) completeCameras(update *ViewUpdate) (err error) {
 	for _, id := range update.UnchangedCameras {
-		if _, exists := c.GetCamera(id); !exists {
+		if _, exists := c.GetCameraHead(id); !exists {
 			return fmt.Errorf("an update lists camera %q as unchanged, and the view lacks it", id)
 		}
 	}
-	for _, camera := range update.Cameras {
+	for index, camera := range update.Cameras {
 		epochCount, holdCount := update.RetainedEpochCounts[camera.ID], update.RetainedHoldCounts[camera.ID]
+		if epochCount <= 0 && holdCount <= 0 {
+			continue
+		}
+		camera = camera.Expand()
+		update.Cameras[index] = camera
 		previous, _ := c.GetCamera(camera.ID)
 		if camera.Epochs, err = prependRetained(camera.ID, "epochs", previous.Epochs, epochCount, camera.Epochs); err != nil {
 			return err
@@ -170,6 +176,9 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 	cameras := slices.DeleteFunc(snapshot.Cameras, func(camera *cluster.Camera) bool {
 		return camera.Revision <= lostAfter
 	})
+	for index, camera := range cameras {
+		cameras[index] = camera.Expand()
+	}
 	return c.uploadObjects(ctx, request, cameras)
 }
 

@@ -227,7 +227,7 @@ func (r *rig) registerMachines(ctx context.Context) error {
 func (r *rig) waitForWriters(ctx context.Context, ids []string, failedOwners map[string]bool) error {
 	return waitUntil(ctx, 10*time.Millisecond, func() bool {
 		for ; len(ids) > 0; ids = ids[1:] {
-			if camera, _ := r.gateway.GetCamera(ids[0]); failedOwners[camera.Owner] || !hasSoleWriter(&camera) {
+			if camera, _ := r.gateway.GetCameraHead(ids[0]); failedOwners[camera.Owner] || !hasSoleWriter(&camera) {
 				return false
 			}
 		}

@@ -51,7 +51,8 @@ func (d *cameraDirectory) checkCameraID(id string) error {
 		d.cellName+"."+id))
 }
 
-// selectCameras returns the matching cameras of the caller's sites, removed ones too, ordered by ID.
+// selectCameras returns the matching cameras of the caller's sites, removed ones too, ordered by ID. Their old
+// epochs need cluster.Camera.Expand.
 func (d *cameraDirectory) selectCameras(call *request, matches func(*cluster.Camera) bool) []*cluster.Camera {
 	all := d.cameras.List()
 	selected := make([]*cluster.Camera, 0, len(all))
@@ -69,7 +70,7 @@ func (d *cameraDirectory) getEventOrigin(event *cluster.Event) cluster.EventOrig
 	if event.Origin != nil {
 		return *event.Origin
 	}
-	camera, _ := d.control.GetCamera(event.Camera)
+	camera, _ := d.control.GetCameraHead(event.Camera)
 	// Only stored events can be of an earlier camera with the same ID. A gap can start before the admission.
 	if event.Type.IsStored() && event.Type != cluster.EventGap && event.Time < camera.AdmittedAt {
 		return cluster.EventOrigin{}

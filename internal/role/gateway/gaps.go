@@ -43,7 +43,7 @@ func (x *recordingIndex) readCoverage(ctx context.Context, camera *cluster.Camer
 	runLimit int) (result coverage, err error) {
 	owner, _ := x.control.GetNode(camera.Owner)
 	facts := gapindex.Facts{
-		Camera: *camera, OwnerDownSince: owner.DownSince, Now: x.env.Clock.Now(),
+		Camera: *camera.Expand(), OwnerDownSince: owner.DownSince, Now: x.env.Clock.Now(),
 		ExpiryTime: x.control.GetSettings().ResolveCamera(camera).ExpiryTime,
 	}
 	interval.Start = max(interval.Start, camera.AdmittedAt)

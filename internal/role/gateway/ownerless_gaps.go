@@ -66,7 +66,7 @@ func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, id := range change.Cameras {
-		camera, _ := a.control.GetCamera(id)
+		camera, _ := a.control.GetCameraHead(id)
 		if change.Healthy {
 			if len(a.announcedStarts[id]) > 0 || a.mayHaveLostOwner(&camera, a.unrecorded[id]) {
 				a.unchecked[id] = true

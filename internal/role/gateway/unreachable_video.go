@@ -67,7 +67,7 @@ func (s *timelineService) listUnreachableVideo(call *request,
 
 // listBlockingNodes returns the nodes that are down in each nodeset of camera that has two or more of them.
 func listBlockingNodes(camera *cluster.Camera, isDown map[string]bool) (names []string) {
-	for _, epoch := range camera.Epochs {
+	for _, epoch := range camera.Expand().Epochs {
 		var downNames []string
 		for _, name := range epoch.Nodeset {
 			if isDown[name] {

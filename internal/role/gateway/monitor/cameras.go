@@ -76,7 +76,8 @@ func NewCameras(control Control, clusterClock *clock.Clock, client *rpc.Client) 
 	return &Cameras{control: control, clock: clusterClock, reports: newReportCache(control, client), revision: -1}
 }
 
-// List returns every camera of the view, ordered by ID. The slice is shared and read-only.
+// List returns every camera of the view, ordered by ID. The slice is shared and read-only. Old epochs need
+// cluster.Camera.Expand.
 func (c *Cameras) List() []cluster.Camera {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

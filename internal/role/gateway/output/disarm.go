@@ -23,7 +23,7 @@ func (s *Service) isSilencedInView(event *cluster.Event) bool {
 	if event.Alert == nil {
 		return false
 	}
-	camera, _ := s.control.GetCamera(event.Camera)
+	camera, _ := s.control.GetCameraHead(event.Camera)
 	return hasOtherOwner(&camera, event) && isSilenced(&camera, event, s.options.Clock.Now())
 }
 
