@@ -1,6 +1,8 @@
 package control
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -71,4 +73,36 @@ func (a *heartbeatAttempts) findSilentNodes(captureNodes []cluster.Node) map[str
 		starts[name] = start
 	}
 	return starts
+}
+
+// startEarlySilences runs before the monitor does. It calls each silent node, because one that the deposed leader still
+// answers makes no attempt either.
+func (l *leader) startEarlySilences(ctx context.Context, captureNodes []cluster.Node) {
+	starts := l.attempts.findSilentNodes(captureNodes)
+	l.monitor.earlySilences = maps.Clone(starts)
+	for _, node := range captureNodes {
+		if _, isSilent := starts[node.Name]; !isSilent {
+			continue
+		}
+		l.group.Go(func() {
+			client := l.env.Client.Clone() // without a reconnection backoff
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(ctx, announcementInterval)
+			defer cancel()
+			announcement := controlclient.LeaderAnnouncement{Recipient: node.Name, LeaderAddress: l.env.Config.Advertise}
+			if _, err := controlclient.AnnounceLeaderMethod.Call(ctx, client, node.Address, announcement); err == nil {
+				l.monitor.cancelEarlySilence(node.Name)
+			}
+		})
+	}
+}
+
+// cancelEarlySilence gives a node the usual grace period.
+func (m *monitor) cancelEarlySilence(name string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if health := m.nodes[name]; health != nil && health.timeoutStart.Before(m.getGracePeriodEnd()) {
+		health.timeoutStart = m.getGracePeriodEnd()
+	}
+	delete(m.earlySilences, name)
 }

@@ -51,6 +51,16 @@ func TestRelayedRetryGivesANodeThatWasSilentInTheElectionTheUsualTimeout(t *test
 	})
 }
 
+func TestNodeThatAnswersTheNewLeaderGetsTheUsualTimeout(t *testing.T) {
+	runHalls(t, false, func(t *testing.T, h *harness) {
+		delete(h.running, "capture-0") // its heartbeats go to the deposed leader
+		h.electAfterAttempts(func(string) bool { return true })
+		h.monitor.cancelEarlySilence("capture-0")
+		h.advanceTime(electionGracePeriod + 900*time.Millisecond)
+		require.Empty(t, h.listDownNodes())
+	})
+}
+
 func TestFollowerThatHeardAMinorityShortensNoTimeout(t *testing.T) {
 	runHalls(t, false, func(t *testing.T, h *harness) {
 		heard := []string{"capture-1", "capture-2", "capture-3", "capture-4"}

@@ -62,7 +62,7 @@ func startLeader(ctx context.Context, s *server, replica *replica) *leader {
 		monitor: newMonitor(s.env.Config.Name, s.env.Config.Machine, s.env.Clock, s.env.Logger), dryRunSlot: semaphore.NewWeighted(1),
 	}
 	l.monitor.timekeeping.isStateLoading = true
-	l.monitor.earlySilences = s.attempts.findSilentNodes(replica.published.Load().topology.ListNodes(cluster.RoleCapture))
+	l.startEarlySilences(ctx, replica.published.Load().topology.ListNodes(cluster.RoleCapture))
 	l.monitor.setClusterVersion(replica.published.Load().settings.GetClusterVersion())
 	l.group.Go(func() { runPeriodically(ctx, tickInterval, l.monitor.checkNodes) })
 	l.group.Go(func() {

@@ -66,7 +66,7 @@ func TestCamerasAboveTheMessageSizeAreWatchedFetchedAndRestored(t *testing.T) {
 	for _, cameras := range [][]cluster.Camera{fetched, gateway.ListCameras()} {
 		require.Len(t, cameras, cameraCount)
 		for _, camera := range cameras {
-			require.Len(t, camera.Epochs, epochCount)
+			require.Len(t, camera.Expand().Epochs, epochCount)
 		}
 	}
 }
