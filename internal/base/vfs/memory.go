@@ -3,10 +3,12 @@ package vfs
 import (
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -108,10 +110,26 @@ func (m *Memory) Open(path string, flags OpenFlags) (File, error) {
 func (m *Memory) Remove(path string) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.directories[path] {
+		return m.removeDirectory(path)
+	}
 	if m.files[path] == nil {
 		return reportMissing("remove", path)
 	}
 	delete(m.files, path)
+	return nil
+}
+
+func (m *Memory) removeDirectory(path string) error {
+	for _, children := range []iter.Seq[string]{maps.Keys(m.files), maps.Keys(m.directories)} {
+		for child := range children {
+			if strings.HasPrefix(child, path+string(filepath.Separator)) {
+				return &fs.PathError{Op: "remove", Path: path, Err: syscall.ENOTEMPTY}
+			}
+		}
+	}
+	delete(m.directories, path)
+	maps.DeleteFunc(m.durableFiles, func(child string, _ *inode) bool { return filepath.Dir(child) == path })
 	return nil
 }
 

@@ -31,6 +31,7 @@ const (
 // that wraps syscall.ENOSPC. Creation, renaming and removal are durable after SyncDirectory.
 type FS interface {
 	Open(path string, flags OpenFlags) (File, error)
+	// Remove removes a file or an empty directory.
 	Remove(path string) error
 	Rename(oldPath, newPath string) error
 	// MakeDirectory durably creates a directory and its missing parents.

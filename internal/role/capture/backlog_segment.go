@@ -22,6 +22,7 @@ const (
 	stateWriting                     // in the window of this node's writer
 	stateOffered                     // the log may lack it, so the importer checks
 	stateSettled                     // stored or given up; only its description remains, as proof for joins
+	statePaged                       // stands for segments whose descriptions are only in the spool
 )
 
 type optionalChecksum struct {
@@ -66,6 +67,9 @@ type backlogSegment struct {
 	// isEncodingDeferred is set while the segment has passed the encoder without the work, which precedes its storage.
 	isEncodingDeferred atomic.Bool
 
+	// pages is set exactly in statePaged.
+	pages *pagedSegments
+
 	// backlog.mutex guards these.
 	state      segmentState
 	isEncoded  bool
@@ -89,7 +93,7 @@ type storedPart struct {
 }
 
 func (e *backlogSegment) continues(previous *backlogSegment) bool {
-	return e.session == previous.session && e.Start == previous.End
+	return e.pages == nil && previous.pages == nil && e.session == previous.session && e.Start == previous.End
 }
 
 // getFrame returns frames[index] with the session's current lower bound.

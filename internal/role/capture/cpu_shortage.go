@@ -74,8 +74,9 @@ func (s *supervisor) shedLoad(pipelines []*pipeline, report *cluster.CaptureRepo
 		}
 	}
 	report.CPUWait = s.shedder.monitor.GetMeanWait()
-	headroom := s.shedder.governor.UpdateHeadroom(time.Now(), report.CPUWait,
-		isRecordingBehind(cameras, report.CPUWait, now))
+	isBehind := isRecordingBehind(cameras, report.CPUWait, now)
+	s.importer.isLiveVideoLate.Store(isBehind)
+	headroom := s.shedder.governor.UpdateHeadroom(time.Now(), report.CPUWait, isBehind)
 	report.ShedFraction = 1 - headroom
 	s.dispatcher.SetCPUHeadroom(headroom)
 	s.sender.SetShortOfCPU(headroom <= maxRedundancyShedHeadroom)

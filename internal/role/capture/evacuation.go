@@ -15,7 +15,9 @@ func (s *supervisor) addEvacuationProgress(report *cluster.NodeReport) {
 		// The owner of the camera receives the same frames as a standby or a candidate.
 		isSecondSession := running != nil && (running.assignment.isStandby() || running.assignment.isCandidate()) && !running.local.isResponsible()
 		b.findSegment(0, func(entry *backlogSegment) bool {
-			if entry.state == stateOffered || entry.state != stateSettled && !isSecondSession {
+			if entry.pages != nil {
+				report.UnstoredBytes += max(entry.pages.usedBytes, 1) // Segments on the record nodes use no spool.
+			} else if entry.state == stateOffered || entry.state != stateSettled && !isSecondSession {
 				report.UnstoredBytes += int64(entry.Size)
 			}
 			return false

@@ -14,8 +14,15 @@ import (
 	"github.com/faircam/faircam/internal/videolog"
 )
 
-// maxImportSegments is the size of one import epoch. Its segments become visible together.
-const maxImportSegments = 16
+const (
+	// maxImportSegments is the size of one import epoch. Its segments become visible together.
+	maxImportSegments = 16
+	// Video that is older than bulkVideoAge is in no hurry. Its epoch grows for maxBulkImportDuration, and each of its
+	// segments waits up to maxBulkPause for the node's live video.
+	bulkVideoAge          = 30 * time.Second
+	maxBulkImportDuration = 20 * time.Second
+	maxBulkPause          = time.Second
+)
 
 // importFloorMargin leaves room after a run for the shift that joins it to the end of the log.
 const importFloorMargin = time.Second
@@ -195,7 +202,7 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 	return &gapFill{Placement: placement, times: times, mayBeAdjacent: mayBeAdjacent}, nil
 }
 
-// appendFill stores the first maxImportSegments segments of fill. The next attempt continues after them.
+// appendFill stores the first segments of fill. The next attempt continues after them.
 func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEpoch, fill gapFill) error {
 	select {
 	case a.transferSlots <- struct{}{}:
@@ -204,7 +211,14 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 		return ctx.Err()
 	}
 	first, last := a.run.findSegment(fill.From), a.run.findSegment(fill.To-1)
-	for position := first; position <= min(last, first+maxImportSegments-1); position++ {
+	start, isBulk := time.Now(), a.env.Clock.Now().Sub(a.run.segments[first].End) > bulkVideoAge
+	for position := first; position <= last; position++ {
+		if position-first >= maxImportSegments && (!isBulk || time.Since(start) >= maxBulkImportDuration) {
+			break
+		}
+		for pausedAt := time.Now(); isBulk && a.isLiveVideoLate.Load() && time.Since(pausedAt) < maxBulkPause; {
+			time.Sleep(tickInterval)
+		}
 		entry, offset := a.run.segments[position], a.run.offsets[position]
 		part := storedPart{
 			Interval: clock.Interval{Start: fill.times.MapTime(entry.Start), End: fill.times.MapTime(entry.End)},

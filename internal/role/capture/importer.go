@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,6 +35,8 @@ type importer struct {
 	cancel        context.CancelFunc
 	group         sync.WaitGroup
 	logLimiter    rate.Sometimes
+	// isLiveVideoLate is set while the node's own recording is behind.
+	isLiveVideoLate atomic.Bool
 }
 
 func newImporter(shared *services) *importer {
@@ -54,7 +57,7 @@ func (i *importer) offerUntil(b *backlog, lastSerial uint64) {
 
 // start makes the importer check the offered segments of b.
 func (i *importer) start(b *backlog) {
-	if b.findSegment(0, hasState(stateOffered)) == nil {
+	if b.findSegment(0, hasState(stateOffered, statePaged)) == nil {
 		return
 	}
 	b.mutex.Lock()
@@ -71,11 +74,11 @@ func (i *importer) close() {
 	i.group.Wait()
 }
 
-// finishImporting reports whether b has no offered segment. A later one then starts a new goroutine.
+// finishImporting reports whether b has no offered or paged segment. A later one then starts a new goroutine.
 func (b *backlog) finishImporting() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if slices.ContainsFunc(b.segments, hasState(stateOffered)) {
+	if slices.ContainsFunc(b.segments, hasState(stateOffered, statePaged)) {
 		return false
 	}
 	b.isImporting = false
@@ -124,13 +127,20 @@ func (i *importer) importRuns(b *backlog, neighbors *neighborReader) (hasProgres
 	}
 	i.slots <- struct{}{}
 	defer func() { <-i.slots }()
+	if i.ctx.Err() == nil {
+		if hasProgress, err = b.pageIn(); err != nil {
+			b.spool.reportError(err)
+		}
+	}
 	for first := b.findSegment(0, hasState(stateOffered)); first != nil && i.ctx.Err() == nil; {
 		lastSerial := first.serial
 		if run, found := b.getRun(first); found {
-			attempt := importAttempt{importer: i, backlog: b, neighbors: neighbors, run: run}
-			err = attempt.importRun()
-			hasProgress = hasProgress || attempt.hasProgress
 			lastSerial = run.segments[run.findSegment(run.Limit-1)].serial
+			if b.limitToPages(&run) {
+				attempt := importAttempt{importer: i, backlog: b, neighbors: neighbors, run: run}
+				err = attempt.importRun()
+				hasProgress = hasProgress || attempt.hasProgress
+			}
 		}
 		switch {
 		case errors.Is(err, controlclient.ErrNotFound): // The camera was removed and its video has expired.

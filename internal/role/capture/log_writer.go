@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -17,6 +18,13 @@ import (
 // tailReadTimeout bounds the wait for the end of the log. A join without it loses no frame, since an import
 // offers the skipped ones again.
 const tailReadTimeout = 3 * time.Second
+
+// A writer that has worked on a backlog for maxCatchUpDuration, and is still minSkippedDuration behind, continues with the
+// live video and leaves the rest to the importer. A shorter backlog is not worth a gap and an import's commits.
+const (
+	maxCatchUpDuration = 2 * time.Second
+	minSkippedDuration = 10 * time.Second
+)
 
 // logWriter appends a pipeline's backlog to the camera's log, from one takeover until the writer is closed.
 type logWriter struct {
@@ -35,7 +43,11 @@ type logWriter struct {
 	last       *backlogSegment // the segment that ends at logEnd, if this writer has appended it
 	// lastSerial is that of the last segment that was appended or left to the importer.
 	lastSerial uint64
-	neighbors  *neighborReader // nil unless a join is in progress
+	// skippedSerial is that of the last segment that skipBacklog has left to the importer. No join takes it back.
+	skippedSerial uint64
+	neighbors     *neighborReader // nil unless a join is in progress
+	// catchUpStart is when the writer last had no backlog, or a window that stayed full for maxCatchUpDuration.
+	catchUpStart time.Time
 }
 
 // writeLog moves the backlog into the log until the writer is fenced or the input has ended.
@@ -43,7 +55,7 @@ func (o *ownership) writeLog(ctx context.Context, writer *videolog.Writer, takeo
 	w := &logWriter{
 		services: o.services, assignment: o.assignment, local: o.local, follower: o.follower, observer: o.observer,
 		backlog: o.backlog, writer: writer, takeover: takeover,
-		logEnd: logEdge{time: writer.PreviousEnd()}, extendedAt: time.Now(),
+		logEnd: logEdge{time: writer.PreviousEnd()}, extendedAt: time.Now(), catchUpStart: time.Now(),
 	}
 	o.local.recordOpen(writer)
 	o.observer.observeTakeover(takeover, w.logEnd.time)
@@ -110,6 +122,9 @@ func (w *logWriter) writeSegment(ctx context.Context, entry *backlogSegment) err
 	if camera := w.assignment.getCamera(); entry.sourceStart < camera.GetSourceStart() && w.backlog.discardFormerSource(camera) {
 		return nil
 	}
+	if w.skipBacklog(entry) {
+		return nil
+	}
 	if w.last != nil && entry.continues(w.last) {
 		return w.appendPart(ctx, entry, 0, true)
 	}
@@ -118,6 +133,8 @@ func (w *logWriter) writeSegment(ctx context.Context, entry *backlogSegment) err
 		w.lastSerial = entry.serial
 		return nil
 	}
+	unskipped := slices.IndexFunc(run.segments, func(entry *backlogSegment) bool { return entry.serial > w.skippedSerial })
+	run.First = max(run.First, run.offsets[unskipped])
 	placement, err := w.fitRun(ctx, run)
 	if err != nil {
 		return err
@@ -132,6 +149,38 @@ func (w *logWriter) writeSegment(ctx context.Context, entry *backlogSegment) err
 	}
 	w.counters.countJoin(placement.IsStartProved)
 	return w.appendPart(ctx, run.segments[position], placement.From-run.offsets[position], placement.IsStartProved)
+}
+
+// skipBacklog reports whether it has left the segments from next to the newest keyframe to the importer.
+func (w *logWriter) skipBacklog(next *backlogSegment) bool {
+	if w.env.Clock.Now().Sub(next.End) < minSkippedDuration || time.Since(w.extendedAt) > maxCatchUpDuration {
+		w.catchUpStart = time.Now()
+	}
+	if time.Since(w.catchUpStart) < maxCatchUpDuration || !w.assignment.isOwner() || !w.backlog.isReceiving.Load() {
+		return false
+	}
+	live := next
+	w.backlog.findSegment(next.serial, func(entry *backlogSegment) bool {
+		if entry.state == statePending && entry.isEncoded && entry.FirstKeyframe != 0 {
+			live = entry
+		}
+		return false
+	})
+	if live.Start.Sub(next.Start) < minSkippedDuration {
+		return false
+	}
+	w.lastSerial, w.skippedSerial = live.serial-1, live.serial-1
+	w.importer.offerUntil(w.backlog, w.lastSerial)
+	return true
+}
+
+// hasPassedBacklog reports whether entry follows a gap that begins with video that the backlog still has.
+func (w *logWriter) hasPassedBacklog(entry *backlogSegment) (hasPassed bool) {
+	w.backlog.findSegment(w.last.serial, func(next *backlogSegment) bool {
+		hasPassed = next.serial < entry.serial && next.Start == w.last.End && (next.state == stateOffered || next.state == statePaged)
+		return true
+	})
+	return hasPassed
 }
 
 // fitRun returns the frames of run that follow the log. It reads the log only if they may overlap it.
@@ -236,6 +285,8 @@ func (w *logWriter) appendPart(ctx context.Context, entry *backlogSegment, from 
 	}
 	if !isProved && w.last == nil && w.logEnd.time != 0 {
 		w.observer.publishTakeoverGap(w.takeover, clock.Interval{Start: w.logEnd.time, End: part.Start}, entry.frames[from].Latest)
+	} else if !isProved && w.last != nil && w.hasPassedBacklog(entry) {
+		w.observer.publishBacklogGap(clock.Interval{Start: w.logEnd.time, End: part.Start})
 	}
 	w.backlog.recordWrite(entry, part, appended.Body)
 	if err := w.writer.Append(ctx, appended); err != nil {

@@ -78,7 +78,7 @@ func (b *backlog) shouldSpool(added *backlogSegment) bool {
 	index, _ := b.findSerial(added.serial)
 	pendingCount, isStoring := 0, false
 	for _, entry := range slices.Backward(b.segments[:index]) { // The pending segments are the newest.
-		if isStoring = entry.state == stateWriting || entry.state == stateOffered; isStoring || pendingCount == maxMemorySegments {
+		if isStoring = entry.state != statePending && entry.state != stateSettled; isStoring || pendingCount == maxMemorySegments {
 			break
 		}
 		if entry.state == statePending {

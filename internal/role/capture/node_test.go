@@ -123,15 +123,22 @@ func (n *testNode) crash() vfs.FS {
 	n.setPartitioned(true)
 	synctest.Wait()
 	disk := vfs.NewMemory()
-	require.NoError(n.cluster.t, disk.MakeDirectory("spool"))
-	names, _ := n.spool.fileSystem.ListDirectory("spool")
-	for _, name := range names {
-		if content, err := vfs.ReadFile(n.spool.fileSystem, "spool/"+name); err == nil {
-			require.NoError(n.cluster.t, vfs.ReplaceFile(disk, "spool/"+name, content))
-		}
-	}
+	n.copySpoolDirectory(disk, "spool")
 	n.stopProcess()
 	return disk
+}
+
+func (n *testNode) copySpoolDirectory(disk vfs.FS, directory string) {
+	require.NoError(n.cluster.t, disk.MakeDirectory(directory))
+	names, _ := n.spool.fileSystem.ListDirectory(directory)
+	for _, name := range names {
+		path := directory + "/" + name
+		if content, err := vfs.ReadFile(n.spool.fileSystem, path); err == nil {
+			require.NoError(n.cluster.t, vfs.ReplaceFile(disk, path, content))
+		} else {
+			n.copySpoolDirectory(disk, path)
+		}
+	}
 }
 
 func (n *testNode) noteReceived(identity frameIdentity) {

@@ -21,7 +21,11 @@ var (
 
 // runSeeds runs test on a virtual clock. A seed fixes the faults, but not the order of simultaneous goroutines.
 func runSeeds(t *testing.T, test func(t *testing.T, seed uint64, random *rand.Rand)) {
-	for offset := range *seedCount {
+	runSeedRange(t, *seedCount, test)
+}
+
+func runSeedRange(t *testing.T, count int, test func(t *testing.T, seed uint64, random *rand.Rand)) {
+	for offset := range count {
 		seed := uint64(*firstSeed + offset)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -17,18 +17,33 @@ func recoverBacklogs(spool *spool, budget *memoryBudget) (map[string]*backlog, e
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(files, func(a, b spoolFile) int { return cmp.Compare(a.header.Start, b.header.Start) })
-	runsByCamera := map[string][][]*backlogSegment{}
+	groups, err := spool.listPageGroups()
+	if err != nil {
+		return nil, err
+	}
+	entriesByCamera, serialCounts := map[string][]*backlogSegment{}, map[*backlogSegment]uint64{}
 	for _, file := range files {
-		runsByCamera[file.header.Camera] = appendRecovered(runsByCamera[file.header.Camera], file)
+		entriesByCamera[file.header.Camera] = append(entriesByCamera[file.header.Camera], newRecoveredSegment(file))
+	}
+	for _, group := range groups {
+		entry, serialCount := newRecoveredGroup(group)
+		camera := group.firstFile.header.Camera
+		entriesByCamera[camera], serialCounts[entry] = append(entriesByCamera[camera], entry), serialCount
 	}
 	backlogs := map[string]*backlog{}
-	for camera, runs := range runsByCamera {
+	for camera, entries := range entriesByCamera {
+		slices.SortFunc(entries, func(a, b *backlogSegment) int { return cmp.Compare(a.Start, b.Start) })
+		var runs [][]*backlogSegment
+		for _, entry := range entries {
+			runs = appendRecovered(runs, entry)
+		}
 		b := newBacklog(camera, spool, budget)
 		for _, run := range runs {
 			session := &rtspSession{}
 			for _, entry := range run {
-				entry.session = session
+				if entry.session = session; entry.pages != nil {
+					entry.pages.nextSerial, b.lastSerial = b.lastSerial+1, b.lastSerial+serialCounts[entry]
+				}
 				b.push(entry)
 			}
 		}
@@ -38,17 +53,34 @@ func recoverBacklogs(spool *spool, budget *memoryBudget) (map[string]*backlog, e
 	return backlogs, nil
 }
 
-// appendRecovered adds the segment of file to the run that it continues, or to a new one.
-func appendRecovered(runs [][]*backlogSegment, file spoolFile) [][]*backlogSegment {
+// newRecoveredSegment returns an offered segment without frames.
+func newRecoveredSegment(file spoolFile) *backlogSegment {
 	entry := &backlogSegment{
 		Header: file.header, previousChecksum: decodePreviousChecksum(file.header.Sequence), finishedAt: file.header.End,
 		state: stateOffered, isEncoded: true, file: file, isUnsynchronized: file.header.Sequence&unsynchronizedFlag != 0,
 	}
 	entry.Sequence, entry.Watermark, entry.Encrypted, entry.sourceStart = 0, 0, false, clock.Time(file.header.Watermark)
+	return entry
+}
+
+// mayContinue is continues for a segment without a session. A page group is in the run of its last segment.
+func (e *backlogSegment) mayContinue(previous *backlogSegment) bool {
+	switch {
+	case e.Start != previous.End:
+		return false
+	case e.pages != nil:
+		return e.pages.lastRunStart <= e.Start
+	case previous.pages != nil:
+		return e.previousChecksum.isKnown
+	}
+	// A file without a time error is from a version that stored no checksum, and had one session at a time.
+	return e.TimeErrorMillis == 0 || e.previousChecksum == optionalChecksum{previous.CRC32C, true}
+}
+
+// appendRecovered adds entry to the run that it continues, or to a new one.
+func appendRecovered(runs [][]*backlogSegment, entry *backlogSegment) [][]*backlogSegment {
 	for index, run := range slices.Backward(runs) {
-		// A file without a time error is from a version that stored no checksum, and had one session at a time.
-		if last := run[len(run)-1]; last.End == entry.Start &&
-			(entry.TimeErrorMillis == 0 || entry.previousChecksum == optionalChecksum{last.CRC32C, true}) {
+		if entry.mayContinue(run[len(run)-1]) {
 			runs[index] = append(run, entry)
 			return runs
 		}
@@ -69,25 +101,33 @@ func appendRecovered(runs [][]*backlogSegment, file spoolFile) [][]*backlogSegme
 // readRecoveredFrames describes the recovered segments, which are in the log unchanged if they are in it at all. It
 // returns false if the process began to stop before it could read them, which leaves all of them to the next one.
 func (b *backlog) readRecoveredFrames() (isComplete bool) {
-	isUndescribed := func(entry *backlogSegment) bool { return entry.isRecovered(b) && entry.frames == nil }
+	isUndescribed := func(entry *backlogSegment) bool {
+		return entry.isRecovered(b) && entry.frames == nil && entry.pages == nil
+	}
 	for entry := b.findSegment(0, isUndescribed); entry != nil; entry = b.findSegment(entry.serial, isUndescribed) {
-		var frames []join.Frame
-		body, err := b.loadBody(entry)
-		if err == nil {
-			frames, err = describeFrames(segment.Segment{Header: entry.Header, Body: body}, join.DescribeFrame)
-			body.Release()
-		}
-		if errors.Is(err, errProcessStopping) {
+		if err := b.describeSpooledSegment(entry); errors.Is(err, errProcessStopping) {
 			return false
-		}
-		if err != nil {
+		} else if err != nil {
 			b.discardSegment(entry, err)
-			continue
 		}
-		b.mutex.Lock()
-		entry.frames = join.ShiftFrames(frames, entry.timeShift)
-		entry.writes = []storedPart{{Interval: entry.Interval(), checksum: entry.CRC32C, to: len(frames)}}
-		b.mutex.Unlock()
 	}
 	return true
+}
+
+// describeSpooledSegment reads the frames of a result of newRecoveredSegment.
+func (b *backlog) describeSpooledSegment(entry *backlogSegment) error {
+	body, err := b.loadBody(entry)
+	if err != nil {
+		return err
+	}
+	defer body.Release()
+	frames, err := describeFrames(segment.Segment{Header: entry.Header, Body: body}, join.DescribeFrame)
+	if err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	entry.frames = join.ShiftFrames(frames, entry.timeShift)
+	entry.writes = []storedPart{{Interval: entry.Interval(), checksum: entry.CRC32C, to: len(frames)}}
+	return nil
 }

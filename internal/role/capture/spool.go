@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,17 +73,27 @@ func (s *spool) run(ctx context.Context) {
 	group.Wait()
 }
 
-// listFiles returns what an earlier process left. It removes the files that have no valid header.
-func (s *spool) listFiles() (files []spoolFile, _ error) {
+// listFiles returns what an earlier process left outside pages.
+func (s *spool) listFiles() ([]spoolFile, error) {
 	if err := s.fileSystem.MakeDirectory(s.directory); err != nil {
 		return nil, fmt.Errorf("create spool: %w", err)
 	}
-	names, err := s.fileSystem.ListDirectory(s.directory)
+	files, err := s.readHeaders(s.directory)
+	s.usedBytes.Add(sumUsedBytes(files))
+	return files, err
+}
+
+// readHeaders returns the files in directory, and removes those that have no valid header.
+func (s *spool) readHeaders(directory string) (files []spoolFile, _ error) {
+	names, err := s.fileSystem.ListDirectory(directory)
 	if err != nil {
 		return nil, fmt.Errorf("list spool: %w", err)
 	}
 	for _, name := range names {
-		path := filepath.Join(s.directory, name)
+		if strings.HasPrefix(name, pageGroupPrefix) {
+			continue
+		}
+		path := filepath.Join(directory, name)
 		header, err := s.readHeader(path)
 		if errors.Is(err, segment.ErrCorrupt) {
 			s.reportError(errors.Join(err, s.fileSystem.Remove(path)))
@@ -90,9 +101,6 @@ func (s *spool) listFiles() (files []spoolFile, _ error) {
 			s.reportError(err)
 		} else {
 			files = append(files, spoolFile{path: path, header: header})
-			if header.Encrypted {
-				s.usedBytes.Add(getSpoolFileSize(header))
-			}
 		}
 	}
 	return files, nil
@@ -161,12 +169,17 @@ func (s *spool) removeSegment(stored spoolFile) {
 	if err := s.fileSystem.Remove(stored.path); err != nil {
 		s.reportError(err)
 	}
+	s.removeEmptyDirectories(filepath.Dir(stored.path))
 }
 
 // scheduleRemoval does not block. A file that outlives the process is offered to the log again, which has it.
 func (s *spool) scheduleRemoval(camera string, stored spoolFile) {
-	if !s.queue.TryPush(camera, func() { s.removeSegment(stored) }, 1) {
-		go s.removeSegment(stored)
+	s.scheduleJob(camera, func() { s.removeSegment(stored) })
+}
+
+func (s *spool) scheduleJob(camera string, job func()) {
+	if !s.queue.TryPush(camera, job, 1) {
+		go job()
 	}
 }
 

@@ -128,9 +128,16 @@ func (s *supervisor) supervisePipelines(pipelines []*pipeline, now clock.Time) {
 	}
 	s.mutex.Lock()
 	maps.DeleteFunc(s.backlogs, func(id string, b *backlog) bool {
-		return s.pipelines[id] == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered)) == nil
+		return s.pipelines[id] == nil && b.findSegment(0, hasState(statePending, stateWriting, stateOffered, statePaged)) == nil
 	})
 	s.mutex.Unlock()
+	if s.control.HasClusterVersion(cluster.FormatVersion3) {
+		for _, b := range s.backlogs {
+			if b.pageOut() {
+				s.importer.start(b)
+			}
+		}
+	}
 	s.budget.updateWindow(s.ingestRate.updateRate(s.counters.ingestBytes.Load(), now), now)
 	s.writers.pollWriters(pipelines)
 }

@@ -76,6 +76,14 @@ func (o *gapObserver) publishUnreadableSpoolFile(start clock.Time) {
 	}))
 }
 
+// publishBacklogGap explains the interval that the writer has left to the importer, for as long as that is a gap.
+func (o *gapObserver) publishBacklogGap(interval clock.Interval) {
+	o.publisher.Publish(newGapEvent(o.assignment.id, interval.Start, cluster.Gap{
+		Cause: cluster.CauseStorageUnavailable, End: interval.End,
+		Message: "the video waits in the spool of capture node " + o.env.Config.Name + ", which stores live video first",
+	}))
+}
+
 // hasInheritedOutage reports whether the former owner had lost the camera at the time of the move, and neither node has
 // had video since. It then has no session that could explain a refusal.
 func (o *gapObserver) hasInheritedOutage(move cluster.Move) bool {

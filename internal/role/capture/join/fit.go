@@ -173,7 +173,9 @@ func Fit(gap Gap, run Run) Placement {
 	}
 	for placement.To = placement.From; placement.To < run.Limit; placement.To++ {
 		next := run.Frames[placement.To]
-		if next.Latest >= gap.End.Add(-2*MinGap) || next.isKeyframe() && (!gap.isBeforeRight(next) || !isNew(next)) {
+		// The frames from placement.From on follow gap.Left, even if they equal its keyframes.
+		if next.Latest >= gap.End.Add(-2*MinGap) ||
+			next.isKeyframe() && (!gap.isBeforeRight(next) || slices.ContainsFunc(gap.Right, next.mayBeSameKeyframe)) {
 			break
 		}
 	}

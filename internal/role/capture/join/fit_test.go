@@ -262,3 +262,11 @@ func TestKeyframeWithAnotherDecodeTimeIsNotStoredTwice(t *testing.T) {
 	gap := Gap{Interval: clock.Interval{Start: getCaptureTime(5), End: getCaptureTime(27)}, Left: left}
 	require.True(t, Fit(gap, Run{Frames: received, End: getCaptureTime(8), Limit: len(received)}).IsEmpty())
 }
+
+func TestRunThatContinuesAStillSceneFillsTheGapUpToAnUnprovedEnd(t *testing.T) {
+	session := testCamera{gopLength: 25, period: 25}.openSession(rand.New(rand.NewPCG(1, 0)), 1, 0, 200, 3*time.Second)
+	run := session.Run
+	run.First, run.OwnStart = 50, KnownIndex{50, true}
+	gap := Gap{Interval: clock.Interval{Start: run.Frames[50].Latest, End: run.End.Add(time.Minute)}, Left: run.Frames[:50]}
+	require.Equal(t, Placement{From: 50, To: 200, IsStartProved: true}, Fit(gap, run))
+}
