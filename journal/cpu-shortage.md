@@ -52,3 +52,11 @@ At 0.65 cores it passed with 3.4 s; the older program was not run there. The sce
 
 **The floor is not guaranteed.** Detection has a lower priority, so a capture process that saturates its machine starves it. With 270 cameras in `halls.yaml`, frames were up to 4.5 s old during the failover,
 before and after these changes.
+
+## Shedding two seconds sooner
+
+A trace of each capture node showed where the remaining 5.3 s came from. Shedding began only when a segment had waited for a second, 2.3 to 3.7 s after the limit, and took another 0.75 s. By then the planner had
+started trials and moved cameras between equally short machines, and the worst cameras were the moved ones.
+
+The storage wait cannot have a lower threshold, because a slow disk raises it too. A segment's wait for its encoder slot has no such cause. So 250 ms of that, with a wait for a CPU above 5 ms, now
+counts as being behind, and sampling falls within 0.4 s. The scenario cut to 34 s, one run each: worst lag 5.3 s before and 2.8 s after, and 2.4 s with only a third of the machines short. No camera moved.

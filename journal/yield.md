@@ -17,7 +17,7 @@ The protocol's simulation now injects each fault at 125 instants of a move. With
 | **The predecessor yields** | Chosen. |
 
 A writer that numbers no more segments, and has had all numbered ones acknowledged, leaves an epoch for which every recovery finds the same seal. A rollover already relied on that. So the successor asks
-for it, once it has reached a write quorum of its own nodeset, and needs neither control nor any old member afterwards. Both nodes commit the seal in the background.
+for it, once it has reached the members that a fence would need, and needs neither control nor those afterwards. Both nodes commit the seal in the background.
 
 - The request is a lease of 250 ms, so a writer whose successor dies continues.
 - The answer stays available for 5 s after the seal is stored, because control can fail before the successor's view has it.
@@ -31,3 +31,11 @@ An unplanned move still fences. Its predecessor has failed, so an outage of cont
 
 With either fault at any of the 125 instants, the camera is acknowledged within 1 s. 3,000 seeds with yields under all other faults kept every invariant, and a writer that yields with segments in
 flight loses acknowledged video within 200 seeds.
+
+## The join after it
+
+The audit once saw a lag of 5.2 s when two record nodes were killed for 4.5 s, shortly after a restart of the whole cluster. Nine more runs passed, so the cause is inferred: rebalancing was under way, and
+the kill met a move. Besides the fence, a move had a second such window. The successor read the log's last segments to prove its join, and both copies of those can be on the two nodes.
+
+The predecessor already reported the keyframe that followed each segment, but that counted only together with the stored frames. It now counts alone, if the successor's own video shows that it does not repeat.
+A takeover at a keyframe therefore reads nothing, which also saves 1 to 1.5 MB for each move. With reads that take 10 s, the simulation's move keeps a lag under 3 s. A log that ends inside a long GOP is still read.

@@ -196,6 +196,29 @@ func (w *logWriter) fitRun(ctx context.Context, run backlogRun) (join.Placement,
 	if placement := fitGap(); run.OwnStart.IsKnown || placement.From == run.First {
 		return placement, nil
 	}
+	// The predecessor's report of the keyframe after the log often suffices, and then no record node has to be read.
+	fitByReport := func(keyframes []cluster.NextKeyframe) (_ join.Placement, isDecided bool) {
+		if gap.Next = findNextKeyframe(keyframes, logEdge{time: gap.Start}); w.last != nil || gap.Next.KeyframeHash == 0 {
+			return join.Placement{}, false
+		}
+		if placement := fitGap(); placement.IsStartProved {
+			return placement, true
+		}
+		// That keyframe is still in the open segment, whose join can take these segments back.
+		return join.Placement{From: run.Limit, To: run.Limit}, run.isGrowing && run.End <= gap.Next.Latest.Add(tickInterval)
+	}
+	if placement, isDecided := fitByReport(w.follower.getProgress(w.takeover.predecessor.Name).nextKeyframes); isDecided {
+		return placement, nil
+	}
+	reply := w.requestNextKeyframes(ctx)
+	select {
+	case keyframes := <-reply:
+		reply <- keyframes
+		if placement, isDecided := fitByReport(keyframes); isDecided {
+			return placement, nil
+		}
+	case <-time.After(tickInterval):
+	}
 	if err := w.writer.Flush(ctx); err != nil {
 		return join.Placement{}, err
 	}
@@ -204,7 +227,6 @@ func (w *logWriter) fitRun(ctx context.Context, run backlogRun) (join.Placement,
 		w.neighbors = newNeighborReader(tail.ReadSegment, w.backlog)
 	}
 	w.neighbors.fetchSegment = tail.ReadSegment
-	reply := w.requestNextKeyframes(ctx)
 	readContext, cancel := context.WithTimeout(ctx, tailReadTimeout)
 	defer cancel()
 	repeatAttempts(readContext, func() {
@@ -243,7 +265,7 @@ func (w *logWriter) waitForNextKeyframes(reply <-chan []cluster.NextKeyframe,
 
 // requestNextKeyframes asks a running predecessor once more after the seal, because a slow one misses the polls. The
 // channel receives one value, which is nil without an answer.
-func (w *logWriter) requestNextKeyframes(ctx context.Context) <-chan []cluster.NextKeyframe {
+func (w *logWriter) requestNextKeyframes(ctx context.Context) chan []cluster.NextKeyframe {
 	reply := make(chan []cluster.NextKeyframe, 1)
 	if w.last != nil || w.takeover.predecessor.Address == "" || w.takeover.predecessor.DownSince != 0 {
 		reply <- nil
@@ -258,10 +280,11 @@ func (w *logWriter) requestNextKeyframes(ctx context.Context) <-chan []cluster.N
 	return reply
 }
 
-// findNextKeyframe returns the keyframe that follows the segment at edge, or zero.
+// findNextKeyframe returns the keyframe that follows the segment at edge, or zero. Without a checksum, keyframes
+// must be those of the writer of that segment.
 func findNextKeyframe(keyframes []cluster.NextKeyframe, edge logEdge) join.Frame {
 	for _, next := range keyframes {
-		if edge == (logEdge{next.SegmentEnd, optionalChecksum{next.SegmentChecksum, true}}) {
+		if next.SegmentEnd == edge.time && (!edge.checksum.isKnown || edge.checksum.value == next.SegmentChecksum) {
 			return join.Frame{Earliest: next.Earliest, Latest: next.Latest, KeyframeHash: next.Hash}
 		}
 	}

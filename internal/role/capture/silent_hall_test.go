@@ -71,3 +71,17 @@ func TestImportDoesNotWaitForASilentHall(t *testing.T) {
 		require.Less(t, time.Since(start), 4*time.Second)
 	})
 }
+
+func TestPlannedMoveAtAKeyframeReadsNoStoredVideo(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+		c, nodes := startHalls(t, cluster.PriorityNormal, seed)
+		c.assignCamera("capture-0", "")
+		time.Sleep(5*time.Second + drawDuration(random, time.Second))
+		c.setLatencies(latencies{sync: drawDuration(random, 300*time.Millisecond), read: 10 * time.Second})
+		c.replaceOwner(nodes[1], c.runTrial(nodes[1], cluster.MoveRebalance, time.Minute))
+		time.Sleep(15 * time.Second)
+		require.Less(t, c.getMaxLag(), 3*time.Second)
+		c.setLatencies(latencies{})
+		c.requireEveryFrame(c.getFrameIndex() - 50)
+	})
+}

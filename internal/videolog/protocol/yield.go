@@ -7,7 +7,7 @@ import (
 
 // A yield ends an epoch without a fence. Its writer numbers no more segments, and stops once the numbered ones are
 // acknowledged. No member can then hold a segment beyond its watermark, so that seal is unique: every recovery reaches
-// it. The successor therefore records before control has stored the seal, and needs no member of the old nodeset.
+// it. The successor therefore records before control has stored the seal, and whichever members fail meanwhile.
 const (
 	// yieldTimeout is how long a successor waits for the writer's segments in flight before it fences.
 	yieldTimeout = time.Second
@@ -22,13 +22,14 @@ type yieldRequest struct {
 	deadline   time.Duration // zero before the first request
 }
 
-// requestYield reports whether the recovery must wait for the writer instead of fencing it.
+// requestYield reports whether the recovery must wait for the writer instead of fencing it. Like a fence, the request
+// needs canComplete: the successor may have to read the end of the log.
 func (r *recovery) requestYield() bool {
 	yield, runtime := &r.yield, r.sender.runtime
 	if yield.deadline != 0 && runtime.GetUptime() >= yield.deadline {
 		yield.isEnabled = false
 	}
-	if !yield.isEnabled || yield.isInFlight || !r.successor.HasWriteQuorum(r.reachableNodes) {
+	if !yield.isEnabled || yield.isInFlight || !r.canComplete() {
 		return yield.isEnabled
 	}
 	if yield.deadline == 0 {

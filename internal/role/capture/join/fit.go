@@ -89,7 +89,7 @@ type Gap struct {
 	// Left and Right are contiguous stored frames that end and start at the gap. Each is empty if it is unreadable
 	// or absent.
 	Left, Right []Frame
-	// Next is the keyframe that followed Left in its writer's session, if that writer has reported one. Segments end at
+	// Next is the keyframe that followed the stored video in its writer's session, if that writer has reported one. Segments end at
 	// keyframes, so it is often the only frame that a successor has in common with that session.
 	Next Frame
 
@@ -142,7 +142,7 @@ func Fit(gap Gap, run Run) Placement {
 	start := run.OwnStart
 	if !start.IsKnown {
 		known := gap.Left
-		if len(known) > 0 && gap.Next.isKeyframe() {
+		if gap.Next.isKeyframe() {
 			known = append(slices.Clip(known), gap.Next)
 		}
 		start = alignFrames(known, run.Frames, slices.Backward(known))
