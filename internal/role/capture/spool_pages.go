@@ -138,6 +138,7 @@ func (s *spool) readPage(groupPath string, page spoolPage, unmoved []spoolFile) 
 
 // removeEmptyDirectories removes path and its parents within the spool, up to the first that is not empty.
 func (s *spool) removeEmptyDirectories(path string) {
-	for ; path != filepath.Clean(s.directory) && s.fileSystem.Remove(path) == nil; path = filepath.Dir(path) {
+	for path != filepath.Clean(s.directory) && s.fileSystem.Remove(path) == nil {
+		path = filepath.Dir(path)
 	}
 }
