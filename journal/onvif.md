@@ -35,4 +35,4 @@ Forty simulated cameras on 40 addresses in a network namespace, one run on a loa
 
 ## Not built
 
-Setting the substream's rate and GOP, PTZ and Profile G.
+Profile G. [PTZ and the substream's settings](ptz.md) came later.

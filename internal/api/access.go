@@ -14,7 +14,7 @@ type SignIn struct {
 type Session struct {
 	Name           string   `json:"name" doc:"The caller's name in the audit log."`
 	User           string   `json:"user,omitempty" doc:"Absent for a token that belongs to no user."`
-	Role           string   `json:"role" enum:"viewer,operator,admin"`
+	Role           string   `json:"role" enum:"viewer,operator,ptz_operator,admin"`
 	Sites          []string `json:"sites" doc:"An empty list means every site."`
 	IsSingleSignOn bool     `json:"single_sign_on,omitempty"`
 }
@@ -27,7 +27,7 @@ type PasswordChange struct {
 
 // UserSpec is the body of PUT /users/{name}.
 type UserSpec struct {
-	Role     string   `json:"role" enum:"viewer,operator,admin"`
+	Role     string   `json:"role" enum:"viewer,operator,ptz_operator,admin"`
 	Sites    []string `json:"sites,omitempty" maxItems:"250" doc:"Without sites, the user has every site."`
 	Password *string  `json:"password,omitempty" maxLength:"1024" doc:"At least 8 characters. Omit it to keep the current one. An empty one allows tokens only."`
 }
@@ -56,7 +56,7 @@ type Layout struct {
 type TokenRequest struct {
 	Name       string   `json:"name" minLength:"1" maxLength:"128" doc:"What the token is for."`
 	User       string   `json:"user,omitempty" maxLength:"128" doc:"The token acts as this user and never has more access."`
-	Role       string   `json:"role,omitempty" enum:"viewer,operator,admin" doc:"Default: the user's. Required without user."`
+	Role       string   `json:"role,omitempty" enum:"viewer,operator,ptz_operator,admin" doc:"Default: the user's. Required without user."`
 	Sites      []string `json:"sites,omitempty" maxItems:"250" doc:"Default: those that the user has now, or every site without user. A site that the user gets later is not added."`
 	TTLSeconds int64    `json:"ttl_seconds,omitempty" minimum:"1" maximum:"315360000" doc:"Default: the token does not expire."`
 }

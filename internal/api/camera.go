@@ -28,6 +28,7 @@ type CameraSpec struct {
 	ONVIFURL       string `json:"onvif_url,omitempty" doc:"The device's ONVIF service, or its address. main_url and sub_url are read from it if main_url is empty, or if only the device or the sensor changes."`
 	ONVIFSensor    int    `json:"onvif_sensor,omitempty" minimum:"0" maximum:"256" doc:"The number of the device's video source, from 1. Default 1."`
 	MaxSessions    int    `json:"max_sessions,omitempty" minimum:"0" maximum:"10000" doc:"How many RTSP sessions the device serves, for both streams of all its channels. Default: unknown."`
+	PTZPreset      string `json:"ptz_preset,omitempty" maxLength:"200" doc:"The name of the PTZ preset to which the zones belong. The camera returns to it, and raises no alerts elsewhere. Needs onvif_url."`
 }
 
 // Zone is a polygon of [x, y] points in 0..1.
@@ -72,7 +73,7 @@ type Camera struct {
 	NewestAnalyzed     *time.Time     `json:"newest_analyzed" readOnly:"true" doc:"Capture time of the newest analyzed frame."`
 	DisarmedZones      []DisarmedZone `json:"disarmed_zones,omitempty" readOnly:"true"`
 	UnscheduledZones   []int          `json:"unscheduled_zones,omitempty" readOnly:"true" doc:"Indexes of the zones that are outside their schedule now."`
-	BlindCause         string         `json:"blind_cause,omitempty" readOnly:"true" doc:"covered, dark, defocused, frozen, turned_away or no_substream."`
+	BlindCause         string         `json:"blind_cause,omitempty" readOnly:"true" doc:"covered, dark, defocused, frozen, turned_away, steered or no_substream."`
 	// Stages is set by GET /cameras/{id}, and by GET /cameras with stages=true.
 	Stages []Stage `json:"stages,omitempty" readOnly:"true"`
 }

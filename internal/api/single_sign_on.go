@@ -21,7 +21,7 @@ type AuthorizationCode struct {
 
 // GroupSpec is the body of PUT /groups/{name}.
 type GroupSpec struct {
-	Role  string   `json:"role" enum:"viewer,operator,admin"`
+	Role  string   `json:"role" enum:"viewer,operator,ptz_operator,admin"`
 	Sites []string `json:"sites,omitempty" maxItems:"250" doc:"Without sites, the group has every site."`
 }
 

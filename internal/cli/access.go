@@ -22,7 +22,7 @@ type UserCommand struct {
 
 type userAddCommand struct {
 	Name     string   `arg:"" help:"User name."`
-	Role     *string  `help:"viewer (the default of a new user), operator or admin."`
+	Role     *string  `help:"viewer (the default of a new user), operator, ptz_operator or admin."`
 	Site     []string `xor:"sites" sep:"none" help:"Limit the user to this site. Repeat it for several."`
 	AllSites bool     `xor:"sites" help:"Remove the site limit."`
 	PasswordOptions
@@ -133,7 +133,7 @@ type TokenCommand struct {
 type tokenCreateCommand struct {
 	Name     string   `arg:"" help:"What the token is for."`
 	User     string   `help:"The token acts as this user and ends with it. Without it, the token ends with the user who creates it."`
-	Role     string   `help:"viewer, operator or admin. Default: the user's."`
+	Role     string   `help:"viewer, operator, ptz_operator or admin. Default: the user's."`
 	Site     []string `sep:"none" help:"Limit the token to this site. Repeat it for several. Default: the user's present sites, without later additions."`
 	Lifetime Duration `placeholder:"DURATION" help:"Such as 90d. Default: the token does not expire."`
 }

@@ -20,6 +20,8 @@ type CameraCommand struct {
 	Remove   cameraRemoveCommand   `cmd:"" help:"Stop recording a camera. Its video stays until it expires."`
 	Probe    cameraProbeCommand    `cmd:"" help:"Connect from a capture node and say why a stream does not work."`
 	Discover cameraDiscoverCommand `cmd:"" help:"Find ONVIF devices from a capture node, and write a CSV file that imports."`
+	PTZ      cameraPTZCommand      `cmd:"" name:"ptz" help:"Steer an ONVIF camera, or list its presets."`
+	Tune     cameraTuneCommand     `cmd:"" name:"tune-substream" help:"Set the substreams of ONVIF cameras to 5 frames/s with a GOP of 1 s. Some cameras restart both streams."`
 	Disarm   cameraDisarmCommand   `cmd:"" help:"Suspend alerts for a bounded time."`
 	Arm      cameraArmCommand      `cmd:"" help:"End a suspension now."`
 	Gaps     cameraGapsCommand     `cmd:"" help:"List the intervals without video and their causes."`
@@ -81,6 +83,9 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 	}
 	if camera.ONVIFURL != "" {
 		rows = append(rows, []any{"ONVIF", fmt.Sprintf("%s, sensor %d", camera.ONVIFURL, max(camera.ONVIFSensor, 1))})
+	}
+	if camera.PTZPreset != "" {
+		rows = append(rows, []any{"PTZ preset", camera.PTZPreset})
 	}
 	if camera.MaxSessions != 0 {
 		rows = append(rows, []any{"Max sessions", camera.MaxSessions})

@@ -35,6 +35,7 @@ type cameraAddCommand struct {
 	TLSFingerprint *string `name:"tls-fingerprint" placeholder:"HEX" help:"SHA-256 of an rtsps camera's self-signed certificate."`
 	IntraRefresh   *bool   `negatable:"" help:"The camera uses intra refresh without recovery points, and so sends no keyframes."`
 	MaxSessions    *int    `placeholder:"COUNT" help:"How many RTSP sessions the device serves, for all of its channels. 0 is unknown."`
+	PTZPreset      *string `name:"ptz-preset" placeholder:"NAME" help:"The PTZ preset to which the zones belong, and to which the camera returns."`
 }
 
 func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
@@ -65,7 +66,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	}
 	setIfGiven(&spec.ONVIFURL, c.ONVIF)
 	if c.ONVIF != nil && spec.ONVIFURL == "" {
-		spec.ONVIFSensor = 0
+		spec.ONVIFSensor, spec.PTZPreset = 0, ""
 	} else if (c.ONVIF != nil || c.Sensor != nil) && c.MainURL == nil && spec.ONVIFURL != "" {
 		spec.MainURL, spec.SubURL = "", ""
 	}
@@ -79,6 +80,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	spec.Retention = c.Retention
 	spec.Confirm = c.Confirm
 	setIfGiven(&spec.MaxSessions, c.MaxSessions)
+	setIfGiven(&spec.PTZPreset, c.PTZPreset)
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)
 	setIfGiven(&spec.TLSFingerprint, c.TLSFingerprint)

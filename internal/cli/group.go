@@ -18,7 +18,7 @@ type GroupCommand struct {
 
 type groupSetCommand struct {
 	Name     string   `arg:"" help:"The group exactly as the provider's claim has it."`
-	Role     string   `required:"" help:"viewer, operator or admin."`
+	Role     string   `required:"" help:"viewer, operator, ptz_operator or admin."`
 	Site     []string `xor:"sites" required:"" sep:"none" help:"Limit the group to this site. Repeat it for several."`
 	AllSites bool     `xor:"sites" required:"" help:"Give it every site."`
 }

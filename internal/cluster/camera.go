@@ -89,6 +89,8 @@ type CameraSpec struct {
 	ONVIFSensor int    `cbor:"ONVIFSensor,omitempty" since:"3" api:"onvif_sensor"`
 	// MaxSessions is the number of RTSP sessions that the device at MainURL serves for all of its channels, or zero if unknown.
 	MaxSessions int `cbor:"MaxSessions,omitempty" since:"3" api:"max_sessions"`
+	// PTZPreset names the position to which Zones belong, and to which the camera returns.
+	PTZPreset string `cbor:"PTZPreset,omitempty" since:"3" api:"ptz_preset"`
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.

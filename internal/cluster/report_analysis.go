@@ -124,6 +124,7 @@ const (
 	BlindFrozen      BlindCause = "frozen"
 	BlindTurnedAway  BlindCause = "turned_away"
 	BlindNoSubstream BlindCause = "no_substream"
+	BlindSteered     BlindCause = "steered"
 )
 
 var blindMessages = map[BlindCause]string{
@@ -133,6 +134,7 @@ var blindMessages = map[BlindCause]string{
 	BlindFrozen:    "the picture does not change; restart the camera",
 	BlindTurnedAway: "the camera shows another view; turn it back, or accept the view by changing the camera's zones " +
 		"or name",
+	BlindSteered:     "an operator has moved the camera from its preset, to which it returns by itself",
 	BlindNoSubstream: "no substream frames arrive; check sub_url and the camera",
 }
 

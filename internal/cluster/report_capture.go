@@ -152,6 +152,8 @@ type CameraStatus struct {
 	UnstoredIntervals []clock.Interval `cbor:"UnstoredIntervals,omitempty"`
 	// HasPendingCredentials is true while the sessions use earlier credentials than the camera's spec has.
 	HasPendingCredentials bool `cbor:"HasPendingCredentials,omitempty"`
+	// IsAwayFromPreset is true while an operator has the camera show something else than its PTZPreset.
+	IsAwayFromPreset bool `cbor:"IsAwayFromPreset,omitempty"`
 	// IsRefusedByCamera is true while the node reaches the camera, which refuses it the main stream.
 	IsRefusedByCamera bool `cbor:"IsRefusedByCamera,omitempty"`
 	// IsSubstreamRefused is true while the camera refuses the node's substream session, as it does at its session limit.

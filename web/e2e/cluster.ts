@@ -22,6 +22,7 @@ interface ClusterFile {
 interface SimulatorFile {
   control_url: string;
   rtsp_address: string;
+  onvif_address: string;
 }
 
 export interface TestCamera extends Partial<CameraSpec> {
@@ -74,8 +75,13 @@ export class TestCluster {
       `--camera-file=${cameraFile}`,
       `--ready-file=${readyFile}`,
       '--listen=127.0.0.1:0',
+      '--onvif-listen=127.0.0.1:0',
     );
     await vi.waitFor(() => expect(existsSync(readyFile), this.output).toBe(true), STARTUP_TIMEOUT);
+  }
+
+  getDeviceUrl(id: string, service = 'device_service'): string {
+    return `http://${(this.readJson('simulator.json') as SimulatorFile).onvif_address}/${id}/onvif/${service}`;
   }
 
   getStreamUrl(id: string, stream: string): string {

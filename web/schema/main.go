@@ -20,6 +20,7 @@ var rootTypes = []any{
 	api.Output{}, api.OutputRefusal{}, api.ProbeResult{}, api.Retention{}, api.Session{}, api.Site{}, api.Status{},
 	api.StatusSample{}, api.Timeline{}, api.Token{}, api.UnreachableVideo{}, api.User{},
 	api.Authorization{}, api.AuthorizationCode{}, api.Group{}, api.IdentityProvider{},
+	api.PTZCommand{}, api.PTZState{}, api.SubstreamSettings{},
 }
 
 func main() {

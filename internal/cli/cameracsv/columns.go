@@ -73,6 +73,7 @@ var columns = []column{
 	newTextColumn(onvifURLColumn, func(c *fields) *string { return &c.ONVIFURL }, "onvif", "onvifaddress"),
 	newNumberColumn("onvif_sensor", 0, 256, func(c *fields) *int { return &c.ONVIFSensor }),
 	newNumberColumn("max_sessions", 0, 10_000, func(c *fields) *int { return &c.MaxSessions }),
+	newTextColumn("ptz_preset", func(c *fields) *string { return &c.PTZPreset }),
 }
 
 var (

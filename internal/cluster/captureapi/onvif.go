@@ -1,6 +1,9 @@
 package captureapi
 
-import "github.com/faircam/faircam/internal/cluster/rpc"
+import (
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
+)
 
 // These are served from cluster.FormatVersion3 on.
 const (
@@ -18,6 +21,11 @@ type DeviceRequest struct {
 	TLSFingerprint string `cbor:"TLSFingerprint"`
 	// IsSearch says that URL may be any host's. It then gets the credentials only after a SOAP reply, and never by Basic.
 	IsSearch bool `cbor:"IsSearch,omitempty"`
+}
+
+// NewDeviceRequest names the device of a camera.
+func NewDeviceRequest(spec *cluster.CameraSpec) DeviceRequest {
+	return DeviceRequest{URL: spec.ONVIFURL, Username: spec.Username, Password: spec.Password, TLSFingerprint: spec.TLSFingerprint}
 }
 
 // Device is what an ONVIF device offers, or why that is unknown.

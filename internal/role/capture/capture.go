@@ -173,6 +173,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	captureapi.Probe.Handle(env.Server, rpc.FromGateway, shared.probeStream)
 	captureapi.ReadDevice.Handle(env.Server, rpc.FromGateway, readDevice)
 	captureapi.DiscoverDevices.Handle(env.Server, rpc.FromGateway, discoverDevices)
+	captureapi.SteerCamera.Handle(env.Server, rpc.FromGateway, cameras.steerCamera)
+	captureapi.TuneSubstream.Handle(env.Server, rpc.FromGateway, cameras.tuneSubstream)
 	cameras.registerMetrics()
 	env.SetReady(true)
 	cameras.run(ctx)

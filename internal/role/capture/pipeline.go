@@ -8,6 +8,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/livefeed"
+	"github.com/faircam/faircam/internal/role/capture/ptz"
 )
 
 // flushTimeout bounds the wait of a stopping pipeline for its last acknowledgements.
@@ -29,6 +30,7 @@ type pipeline struct {
 	observer   *gapObserver
 	ranks      *sessionRanks
 	dialer     *dialer
+	steering   *ptz.Controller
 	// Each of these runs on a goroutine of its own.
 	main      *mainStream
 	sub       *substream
@@ -64,7 +66,10 @@ func newPipeline(shared *services, camera cluster.Camera, b *backlog) *pipeline 
 		observer: p.observer, dialer: p.dialer, ranks: p.ranks, contract: &p.intake.contract,
 		feed: livefeed.Feed{MinRetainedGOP: minRetainedMainGOP},
 	}
-	p.sub = &substream{services: shared, reception: subReception, dialer: p.dialer, ranks: p.ranks, mainFeed: &p.main.feed}
+	p.steering = ptz.NewController(openPTZDevice)
+	p.sub = &substream{
+		services: shared, reception: subReception, dialer: p.dialer, ranks: p.ranks, steering: p.steering, mainFeed: &p.main.feed,
+	}
 	p.ownership = &ownership{
 		services: shared, assignment: p.assignment, local: p.local, follower: p.follower, reception: p.reception,
 		substream: subReception, observer: p.observer, backlog: b,
@@ -95,6 +100,7 @@ func (p *pipeline) run(ctx context.Context) {
 		p.stop()
 	})
 	p.superviseStreams(ctx)
+	p.steering.Close()
 	p.main.feed.Reset()
 	p.sub.feed.Reset()
 	p.observer.gaps.publishDueCause(clock.MaxTime)
@@ -122,6 +128,7 @@ func (p *pipeline) handleTick(now clock.Time) {
 	p.reception.observeDelay(now)
 	p.observer.handleTick(now)
 	p.local.spoolDuringOutage(now)
+	p.steering.Advance(&p.assignment.getCamera().Spec, p.assignment.isOwner())
 	if p.ownership.shouldReleaseSession(now) {
 		p.stop()
 	}

@@ -145,6 +145,10 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		spec.MaxSessions <= countOwnerSessions(spec) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("max_sessions is %d, so its standby has no video", spec.MaxSessions))
 	}
+	var returnError error
+	if status.IsAwayFromPreset, returnError = p.steering.GetStatus(); returnError != nil {
+		status.Warnings = append(status.Warnings, fmt.Sprint("the camera could not be sent to its ptz_preset: ", returnError))
+	}
 	status.MeasuredMbps, _ = p.intake.contract.getState()
 	switch since := received.streamingSince; {
 	case gap.Cause != "":

@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/media/livefeed"
 	"github.com/faircam/faircam/internal/role/capture/analysis"
 	"github.com/faircam/faircam/internal/role/capture/device"
+	"github.com/faircam/faircam/internal/role/capture/ptz"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
@@ -52,6 +53,9 @@ type substream struct {
 	reception *substreamReception
 	dialer    *dialer
 	ranks     *sessionRanks
+	steering  *ptz.Controller
+	// isSteered is true from a frame that is away from the camera's preset to the first keyframe back at it.
+	isSteered bool
 	mainFeed  *livefeed.Feed
 	feed      livefeed.Feed
 }
@@ -99,7 +103,7 @@ func (s *substream) runSession(ctx context.Context, client *rtsp.Client, stream 
 		if repeats.acceptFrame(frame, s.env.Clock.Now()) {
 			lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
 			lane.SetMainParameters(s.mainFeed.GetParameters())
-			lane.Offer(frame)
+			s.offerFrame(lane, frame)
 			if lossBefore != "" && frame.Keyframe {
 				s.feed.MarkGap()
 			}
@@ -109,4 +113,15 @@ func (s *substream) runSession(ctx context.Context, client *rtsp.Client, stream 
 		}
 		return nil
 	})
+}
+
+// offerFrame withholds other views from the lane, which keeps the background of the camera's preset.
+func (s *substream) offerFrame(lane *analysis.Lane, frame media.Frame) {
+	if isAway, _ := s.steering.GetStatus(); isAway || s.isSteered {
+		s.isSteered = isAway || !frame.Keyframe
+		lane.SetSteered(s.isSteered)
+	}
+	if !s.isSteered {
+		lane.Offer(frame)
+	}
 }

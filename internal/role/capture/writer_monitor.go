@@ -57,6 +57,7 @@ func (m *writerMonitor) pollWriter(name string, pipelines map[string]*pipeline) 
 		if p := pipelines[status.Camera]; p != nil {
 			p.follower.followWriter(name, newWriterProgress(status))
 			p.ranks.observeWriter(name, status)
+			p.steering.FollowOwner(status.IsAwayFromPreset)
 			p.follower.observeWriterGap(status, m.env.Clock.Now())
 			delete(pipelines, status.Camera)
 		}

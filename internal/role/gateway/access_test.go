@@ -35,6 +35,9 @@ var expectedAccess = map[string]string{
 	"create_hold":           "operator",
 	"disarm_zone":           "operator",
 	"arm_zone":              "operator",
+	"get_ptz":               "ptz_operator",
+	"steer_camera":          "ptz_operator",
+	"tune_substream":        "admin",
 	"probe_camera":          "operator",
 	"discover_devices":      "admin",
 	"probe_spec":            "admin",
@@ -50,7 +53,7 @@ var expectedAccess = map[string]string{
 	"list_tokens":           "admin of all sites",
 }
 
-var accessLevels = []string{"public", "viewer", "operator", "admin", "admin of all sites"}
+var accessLevels = []string{"public", "viewer", "operator", "ptz_operator", "admin", "admin of all sites"}
 
 type documentedOperation struct {
 	OperationID string
@@ -104,7 +107,7 @@ func TestEveryRouteRefusesMissingTokensWrongRolesAndOtherSites(t *testing.T) {
 	revoked := f.createToken("admin")
 	require.NoError(t, f.client.RevokeToken(t.Context(), revoked.ID))
 	tokens := map[string]string{}
-	for _, role := range accessLevels[1:4] {
+	for _, role := range accessLevels[1:5] {
 		tokens[role] = f.createToken(role, "east").Token
 	}
 	operatorOfAllSites := f.createToken("operator").Token

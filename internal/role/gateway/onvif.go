@@ -27,12 +27,7 @@ func (s *cameraService) addDiscoveryRoutes(routes *router) {
 		id: "discover_devices", method: http.MethodPost, path: "/discover", role: auth.RoleAdmin, servedBy: servedByQueriedCell,
 		timeout: batchTimeout, summary: "Find ONVIF devices from a capture node, by WS-Discovery or among given addresses",
 	}, s.discoverDevices)
-}
-
-func newDeviceRequest(spec *cluster.CameraSpec) captureapi.DeviceRequest {
-	return captureapi.DeviceRequest{
-		URL: spec.ONVIFURL, Username: spec.Username, Password: spec.Password, TLSFingerprint: spec.TLSFingerprint,
-	}
+	s.addDeviceControlRoutes(routes)
 }
 
 type deviceResult struct {
@@ -97,7 +92,7 @@ func (s *cameraService) readStreams(call *request, spec *cluster.CameraSpec) (wa
 	if spec.MainURL != "" {
 		return nil, nil
 	}
-	device, err := s.readDevice(call, call.camera.Owner, newDeviceRequest(spec))
+	device, err := s.readDevice(call, call.camera.Owner, captureapi.NewDeviceRequest(spec))
 	return applyDevice(spec, deviceResult{device, err})
 }
 
@@ -108,13 +103,13 @@ func (s *cameraService) readStreamsOfBatch(call *request, puts []controlclient.C
 	var requests []captureapi.DeviceRequest
 	for index := range puts {
 		if spec := &puts[index].Spec; spec.MainURL == "" {
-			requests = append(requests, newDeviceRequest(spec))
+			requests = append(requests, captureapi.NewDeviceRequest(spec))
 		}
 	}
 	results, warnings := s.readDevices(call, "", requests), map[string][]string{}
 	for index := range puts {
 		if spec := &puts[index].Spec; spec.MainURL == "" {
-			result, isRead := results[newDeviceRequest(spec)]
+			result, isRead := results[captureapi.NewDeviceRequest(spec)]
 			if !isRead {
 				result.err = newFieldProblem("onvif_url", spec.ONVIFURL,
 					fmt.Sprintf("one request reads at most %d devices: split the list", api.MaxDeviceCount))

@@ -58,7 +58,7 @@ func (s *accountService) createToken(call *request, input *createTokenInput) (*j
 	body := input.Body
 	template := auth.Token{Name: body.Name, User: normalizeUserName(body.User)}
 	if template.User == "" && body.Role == "" {
-		return nil, newFieldProblem("body.role", "", "a token without user needs a role: use viewer, operator or admin")
+		return nil, newFieldProblem("body.role", "", "a token without user needs a role: use viewer, operator, ptz_operator or admin")
 	}
 	if body.TTLSeconds != 0 {
 		template.ExpiresAt = s.env.Clock.Now().Add(time.Duration(body.TTLSeconds) * time.Second).Std()

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/cameraspec"
@@ -159,6 +160,11 @@ func normalizeUserName(name string) string { return strings.ToLower(strings.Trim
 
 // parseGrant refuses an empty site name, because dropping it could leave the list that means all sites.
 func (s *accountService) parseGrant(role string, sites []string) (auth.Grant, error) {
+	if auth.Role(role) == auth.RolePTZOperator {
+		if err := s.control.RequireClusterVersion(cluster.FormatVersion3, "role "+role); err != nil {
+			return auth.Grant{}, err
+		}
+	}
 	sites = convertSlice(sites, strings.TrimSpace)
 	for index, site := range sites {
 		if site == "" || utf8.RuneCountInString(site) > cameraspec.MaxTextLength {

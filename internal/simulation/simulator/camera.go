@@ -41,6 +41,7 @@ type camera struct {
 	generator *content.Generator
 	addedAt   clock.Time
 	streams   [2]*videoStream
+	head      *ptzHead
 	ctx       context.Context // ends when the camera is removed
 	cancel    context.CancelFunc
 
@@ -57,7 +58,7 @@ type camera struct {
 func newCamera(simulator *Simulator, config CameraConfig, seed uint64, generator *content.Generator) *camera {
 	c := &camera{
 		simulator: simulator, config: config, hash: marker.HashCameraID(config.ID),
-		seed: seed, generator: generator, addedAt: simulator.Now(), nextRandomIntrusion: clock.MaxTime,
+		seed: seed, generator: generator, addedAt: simulator.Now(), nextRandomIntrusion: clock.MaxTime, head: &ptzHead{},
 	}
 	c.ctx, c.cancel = context.WithCancel(simulator.ctx)
 	c.streams = [2]*videoStream{newVideoStream(c, MainStream, 0, config.Main), newVideoStream(c, Substream, 1, config.Sub)}

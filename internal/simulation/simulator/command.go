@@ -34,9 +34,10 @@ type Command struct {
 
 // ReadyFile is the content of Command.ReadyFile.
 type ReadyFile struct {
-	ControlURL  string `json:"control_url"`
-	RTSPAddress string `json:"rtsp_address"`
-	PID         int    `json:"pid"`
+	ControlURL   string `json:"control_url"`
+	RTSPAddress  string `json:"rtsp_address"`
+	ONVIFAddress string `json:"onvif_address,omitempty"`
+	PID          int    `json:"pid"`
 }
 
 // Run serves cameras until ctx ends.
@@ -95,7 +96,7 @@ func (c *Command) writeReadyFile(simulator *Simulator) error {
 		return nil
 	}
 	encoded, err := json.Marshal(ReadyFile{
-		ControlURL: simulator.GetControlURL(), RTSPAddress: simulator.GetAddress(), PID: os.Getpid(),
+		ControlURL: simulator.GetControlURL(), RTSPAddress: simulator.GetAddress(), ONVIFAddress: simulator.GetONVIFAddress(), PID: os.Getpid(),
 	})
 	if err != nil {
 		return err

@@ -119,7 +119,9 @@ func (s *Simulator) putCameraLocked(config CameraConfig) *camera {
 		s.cameraIndexes[config.ID], s.cameras = index, append(s.cameras, newCamera(s, config, s.seed, s.generator))
 	} else if s.cameras[index].config != config {
 		s.cameras[index].cancel()
+		head := s.cameras[index].head
 		s.cameras[index] = newCamera(s, config, s.seed, s.generator)
+		s.cameras[index].head = head
 	}
 	return s.cameras[index]
 }

@@ -29,9 +29,11 @@ type soapRequest struct {
 	Token struct{ Username, Password, Nonce, Created string } `xml:"Header>Security>UsernameToken"`
 	Body  struct {
 		Operation struct {
-			XMLName      xml.Name
-			Type         []string
-			ProfileToken string
+			XMLName                          xml.Name
+			Type                             []string
+			ProfileToken, ConfigurationToken string
+			Configuration                    encoderArguments
+			ptzArguments
 		} `xml:",any"`
 	}
 }
@@ -46,7 +48,8 @@ type onvifServer struct {
 // onvifDevice is the device that one request addresses.
 type onvifDevice struct {
 	baseURL  string
-	sensors  []CameraInfo
+	cameras  []*camera
+	sensors  []CameraInfo // of cameras
 	behavior *Behavior
 	now      time.Time
 }
@@ -82,15 +85,16 @@ func (s *onvifServer) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	state := cameras[0].streams[0].getTimeline()
 	device := onvifDevice{
 		baseURL: "http://" + request.Host + prefix + "/onvif/", sensors: s.describeCameras(cameras, getRequestHost(request)),
-		behavior: &cameras[0].config.Behavior, now: cameras[0].getWallTime(&state).UTC(),
+		cameras: cameras, behavior: &cameras[0].config.Behavior, now: cameras[0].getWallTime(&state).UTC(),
 	}
 	operation := call.Body.Operation.XMLName
-	content, isSupported := device.buildResponse(&call)
 	isPublic := slices.Contains([]string{"GetSystemDateAndTime", "GetServices", "GetCapabilities"}, operation.Local)
-	switch {
-	case !isSupported:
+	if !isPublic && !s.authenticateCall(writer, request, &call, &device) {
+		return
+	}
+	if content, isSupported := device.buildResponse(&call); !isSupported {
 		writeFault(writer, http.StatusBadRequest, "ActionNotSupported")
-	case isPublic || s.authenticateCall(writer, request, &call, &device):
+	} else {
 		writeEnvelope(writer, http.StatusOK, fmt.Sprintf(`<m:%sResponse xmlns:m="%s">%s</m:%[1]sResponse>`, operation.Local, operation.Space, content))
 	}
 }
@@ -141,9 +145,12 @@ func (d *onvifDevice) buildResponse(call *soapRequest) (content string, isSuppor
 				d.now.Hour(), d.now.Minute(), d.now.Second(), d.now.Year(), d.now.Month(), d.now.Day()), true
 	case isDevice && name == "GetCapabilities":
 		return "<m:Capabilities><tt:Media><tt:XAddr>" + d.baseURL + "media</tt:XAddr><tt:StreamingCapabilities>" +
-			"<tt:RTP_RTSP_TCP>true</tt:RTP_RTSP_TCP></tt:StreamingCapabilities></tt:Media></m:Capabilities>", true
+			"<tt:RTP_RTSP_TCP>true</tt:RTP_RTSP_TCP></tt:StreamingCapabilities></tt:Media>" +
+			"<tt:PTZ><tt:XAddr>" + d.baseURL + "ptz</tt:XAddr></tt:PTZ></m:Capabilities>", true
 	case isDevice && name == "GetServices" && !d.behavior.ONVIFMedia1:
-		for _, service := range [][2]string{{deviceNamespace, "device_service"}, {media1Namespace, "media"}, {media2Namespace, "media2"}} {
+		for _, service := range [][2]string{
+			{deviceNamespace, "device_service"}, {media1Namespace, "media"}, {media2Namespace, "media2"}, {ptzNamespace, "ptz"},
+		} {
 			content += fmt.Sprintf("<m:Service><m:Namespace>%s</m:Namespace><m:XAddr>%s</m:XAddr><m:Version><tt:Major>21</tt:Major>"+
 				"<tt:Minor>12</tt:Minor></m:Version></m:Service>", service[0], d.baseURL+service[1])
 		}
@@ -155,33 +162,43 @@ func (d *onvifDevice) buildResponse(call *soapRequest) (content string, isSuppor
 		}
 		return content, true
 	case isMedia && name == "GetProfiles":
-		return d.buildProfiles(isMedia2, len(operation.Type) > 0), true
+		return d.buildProfiles(isMedia2, operation.Type), true
 	case isMedia && name == "GetStreamUri":
 		return d.buildStreamURI(operation.ProfileToken, isMedia2)
+	case isMedia && strings.HasPrefix(name, "GetVideoEncoderConfiguration") && d.findStream(operation.ConfigurationToken) != nil:
+		element := "m:" + strings.TrimPrefix(name, "GetVideoEncoder")
+		return formatEncoder(element, operation.ConfigurationToken, d.findStream(operation.ConfigurationToken).config, isMedia2), true
+	case isMedia && name == "SetVideoEncoderConfiguration":
+		return "", d.setEncoder(&operation.Configuration)
+	case operation.XMLName.Space == ptzNamespace:
+		if stream := d.findStream(operation.ProfileToken); stream != nil && stream.camera.config.Behavior.PTZ {
+			return stream.camera.head.runOperation(name, &operation.ptzArguments)
+		}
 	}
 	return "", false
 }
 
 // buildProfiles lists each substream first, since no order is promised. Media2 includes configurations only on request.
-func (d *onvifDevice) buildProfiles(isMedia2, hasTypes bool) string {
+func (d *onvifDevice) buildProfiles(isMedia2 bool, types []string) string {
 	var content strings.Builder
 	for index, sensor := range d.sensors {
 		for streamIndex, stream := range []StreamConfig{sensor.Config.Sub, sensor.Config.Main} {
 			token := fmt.Sprint(sensor.ID, "/", []Stream{Substream, MainStream}[streamIndex])
 			source := fmt.Sprintf(`<tt:Name>source</tt:Name><tt:UseCount>2</tt:UseCount><tt:SourceToken>source%d</tt:SourceToken>`+
 				`<tt:Bounds x="0" y="0" width="%d" height="%d"/>`, index+1, sensor.Config.Main.Height*16/9, sensor.Config.Main.Height)
-			encoder := fmt.Sprintf("<tt:Name>encoder</tt:Name><tt:UseCount>1</tt:UseCount><tt:Encoding>H264</tt:Encoding>%s<tt:RateControl>"+
-				"<tt:FrameRateLimit>%d</tt:FrameRateLimit><tt:BitrateLimit>%.0f</tt:BitrateLimit></tt:RateControl>",
-				formatResolution(stream), stream.FPS, stream.BitrateMbps*1000)
-			format := `<tt:Name>%[1]s</tt:Name><tt:VideoSourceConfiguration token="s%[2]d">%[3]s</tt:VideoSourceConfiguration>` +
-				`<tt:VideoEncoderConfiguration token="%[1]s">%[4]s</tt:VideoEncoderConfiguration>`
-			if isMedia2 && hasTypes {
-				format = `<m:Name>%[1]s</m:Name><m:Configurations><m:VideoSource token="s%[2]d">%[3]s</m:VideoSource>` +
-					`<m:VideoEncoder token="%[1]s">%[4]s</m:VideoEncoder></m:Configurations>`
+			format := `<tt:Name>%[1]s</tt:Name><tt:VideoSourceConfiguration token="s%[2]d">%[3]s</tt:VideoSourceConfiguration>%[4]s`
+			encoderName, ptzName := "tt:VideoEncoderConfiguration", "tt:PTZConfiguration"
+			if isMedia2 && len(types) > 0 {
+				format = `<m:Name>%[1]s</m:Name><m:Configurations><m:VideoSource token="s%[2]d">%[3]s</m:VideoSource>%[4]s</m:Configurations>`
+				encoderName, ptzName = "m:VideoEncoder", "m:PTZ"
 			} else if isMedia2 {
 				format = "<m:Name>%[1]s</m:Name>"
 			}
-			fmt.Fprintf(&content, `<m:Profiles token="%[1]s" fixed="true">`+format+"</m:Profiles>", token, index+1, source, encoder)
+			others := formatEncoder(encoderName, token, stream, isMedia2)
+			if sensor.Config.Behavior.PTZ && (!isMedia2 || slices.Contains(types, "PTZ") || slices.Contains(types, "All")) {
+				others += fmt.Sprintf(`<%s token="ptz"><tt:Name>ptz</tt:Name><tt:UseCount>2</tt:UseCount><tt:NodeToken>head</tt:NodeToken></%[1]s>`, ptzName)
+			}
+			fmt.Fprintf(&content, `<m:Profiles token="%[1]s" fixed="true">`+format+"</m:Profiles>", token, index+1, source, others)
 		}
 	}
 	return content.String()

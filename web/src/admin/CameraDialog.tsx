@@ -34,13 +34,16 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
     bitrate_mbps: Number(bitrate),
     max_sessions: Number(maxSessions) || undefined,
     password: fields.password || undefined,
+    ptz_preset: fields.onvif_url ? fields.ptz_preset : undefined,
     onvif_sensor: fields.onvif_url ? fields.onvif_sensor : undefined,
   };
   const hasSchedule = fields.zone_settings?.some(({ schedule }) => schedule?.length);
   const connection = Object.fromEntries(
     [...CONNECTION_FIELDS, 'onvif_sensor' as const].map((name) => [name, spec[name]]),
   );
-  const bindText = (name: 'name' | 'site' | 'detector' | 'retention' | (typeof CONNECTION_FIELDS)[number]) => ({
+  const bindText = (
+    name: 'name' | 'site' | 'detector' | 'retention' | 'ptz_preset' | (typeof CONNECTION_FIELDS)[number],
+  ) => ({
     value: fields[name] ?? '',
     onChange: (value: string) => setFields((previous) => ({ ...previous, [name]: value })),
   });
@@ -119,6 +122,13 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
         hint="Such as 90d or 36h. Before anything is deleted, you are asked."
         {...bindText('retention')}
       />
+      {fields.onvif_url && (
+        <TextField
+          label="PTZ preset"
+          hint="The position to which the zones belong. The camera returns to it by itself."
+          {...bindText('ptz_preset')}
+        />
+      )}
       <TextField
         label="Session limit"
         type="number"

@@ -7,6 +7,7 @@ import { Field, SelectField } from '../ui/fields';
 const ROLE_HINTS: Record<Role, string> = {
   viewer: 'Sees cameras, alerts and status; plays and exports video.',
   operator: 'Also acknowledges and resolves alerts, disarms zones and creates holds.',
+  ptz_operator: 'Also steers PTZ cameras.',
   admin: 'Also manages cameras, releases holds and reads the audit log.',
 };
 

@@ -42,6 +42,12 @@ export const removeCamera = (id: string) => requestJson('DELETE', encodePath`/ca
 export const probeCamera = (id: string) =>
   requestJson<api.Page<api.ProbeResult>>('POST', encodePath`/cameras/${id}/probe`);
 
+export const steerCamera = (id: string, body: api.PtzCommand) =>
+  requestJson<api.PtzState>('POST', encodePath`/cameras/${id}/ptz`, { body });
+
+export const tuneSubstream = (id: string) =>
+  requestJson<api.SubstreamSettings>('POST', encodePath`/cameras/${id}/tune-substream`);
+
 /** With camera, an omitted password is that camera's stored one. */
 export const probeSpec = (body: Partial<api.CameraSpec>, camera?: string) =>
   requestJson<api.Page<api.ProbeResult>>('POST', '/probe', { body, parameters: { camera } });

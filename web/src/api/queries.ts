@@ -40,6 +40,7 @@ export const queryCameras = (filter?: QueryParameters) =>
 export const queryCameraPage = (filter: QueryParameters) =>
   queryJson<api.Page<api.Camera>>('/cameras', { ...filter, include_removed: true, partial: true });
 export const queryCamera = (id: string) => queryJson<api.Camera>(encodePath`/cameras/${id}`);
+export const queryPtz = (id: string) => queryJson<api.PtzState>(encodePath`/cameras/${id}/ptz`);
 export const queryAlert = (id: string) => queryJson<api.Alert>(encodePath`/alerts/${id}`);
 export const queryHolds = () => queryAllPages<api.Hold>('/holds', { partial: true });
 export const queryCells = () => queryAllPages<api.Cell>('/cells');

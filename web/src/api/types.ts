@@ -20,6 +20,8 @@ export type {
   Output,
   OutputRefusal,
   ProbeResult,
+  PtzCommand,
+  PtzState,
   Resource as AdmissionResource,
   Retention,
   Site,
@@ -27,12 +29,13 @@ export type {
   Stage,
   Status,
   StatusSample,
+  SubstreamSettings,
   Storage as ClusterStorage,
   UnreachableVideo,
   ZoneSettings,
 } from './schema';
 
-export const ROLES = ['viewer', 'operator', 'admin'] as const;
+export const ROLES = ['viewer', 'operator', 'ptz_operator', 'admin'] as const;
 export type Role = (typeof ROLES)[number];
 export const PRIORITIES = ['normal', 'high', 'critical'] as const;
 export type Priority = (typeof PRIORITIES)[number];

@@ -12,6 +12,7 @@ import { PENDING_CREDENTIALS_TEXT } from '../state/cluster';
 import { hasRole } from '../state/session';
 import { PropertyList } from '../ui/indicators';
 import { Probe } from './Probe';
+import { SubstreamTuning } from './SubstreamTuning';
 
 function describeStage({ queue_depth, wait_ms, skips = {} }: Stage): string {
   const skipTexts = Object.entries(skips).map(
@@ -62,6 +63,7 @@ export function CameraDetails({ camera }: { camera: Camera }) {
         properties={Object.fromEntries(stages.map((stage) => [formatIdentifier(stage.stage), describeStage(stage)]))}
       />
       {hasRole('operator') && <Probe sendProbe={() => probeCamera(camera.id)} />}
+      {hasRole('admin') && camera.onvif_url && camera.sub_url && <SubstreamTuning camera={camera.id} />}
     </>
   );
 }

@@ -11,6 +11,7 @@ import { EmptyState } from '../ui/indicators';
 import { inspectedCamera, zoneDrafts } from '../zones/ZoneOverlay';
 import { CameraPicker } from './CameraPicker';
 import { Inspector } from './Inspector';
+import { PtzPanel } from './PtzPanel';
 import { TransportBar } from './TransportBar';
 import { VideoTile } from './VideoTile';
 import { MAX_CAMERA_COUNT, Workspace } from './workspace';
@@ -69,7 +70,11 @@ function CameraWorkspace() {
             <Timeline workspace={workspace} tracks={tracks} />
             <TimelineFooter workspace={workspace} />
           </section>
-          <Inspector workspace={workspace} track={focusedTrack} />
+          {workspace.isSteering.value ? (
+            <PtzPanel key={focusedId} id={focusedTrack.camera} workspace={workspace} />
+          ) : (
+            <Inspector workspace={workspace} track={focusedTrack} />
+          )}
         </>
       ) : (
         <section class="panel camera-placeholder">

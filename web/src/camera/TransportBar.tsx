@@ -1,4 +1,16 @@
-import { Download, Link, Lock, Pause, Play, Radio, RotateCcw, RotateCw, StepBack, StepForward } from 'lucide-preact';
+import {
+  Download,
+  Link,
+  Lock,
+  Move,
+  Pause,
+  Play,
+  Radio,
+  RotateCcw,
+  RotateCw,
+  StepBack,
+  StepForward,
+} from 'lucide-preact';
 import { ExportDialog } from '../evidence/ExportDialog';
 import { HoldDialog } from '../evidence/HoldDialog';
 import { formatDay, formatTime } from '../lib/format';
@@ -83,6 +95,14 @@ export function TransportBar({ workspace, camera, cameras }: TransportBarProps) 
         {isLive ? liveLabel : 'Go live'}
       </Button>
       <span class="grow" />
+      {hasRole('ptz_operator') && (
+        <Button
+          icon={Move}
+          title="Pan, tilt and zoom"
+          isPressed={workspace.isSteering.value}
+          onClick={() => (workspace.isSteering.value = !workspace.isSteering.value)}
+        />
+      )}
       <Button
         icon={Link}
         title="Link for VLC or ffplay"

@@ -17,6 +17,8 @@ const getLiveTime = () => getNow() - (isLiveSocketAvailable.value ? 0 : RECORDED
 
 /** The state that the parts of the Cameras screen share. */
 export class Workspace {
+  /** True while the PTZ controls replace the inspector. */
+  readonly isSteering = signal(false);
   readonly playhead = new Playhead(getLiveTime);
   readonly players = new PlayerGroup(this.playhead);
   readonly viewport = signal(panViewport({ start: 0, end: INITIAL_SPAN_MS }, Infinity, getNow()));

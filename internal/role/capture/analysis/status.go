@@ -136,6 +136,16 @@ func (l *Lane) isAwaitingKeyframe() bool {
 	return discardedAt > l.receivedAt.Load() && time.Duration(readMonotonicTime()-discardedAt) < receiveTimeout
 }
 
+// SetSteered takes whether frames are withheld, because the camera does not show its zones. While they are, call it for each.
+func (l *Lane) SetSteered(isSteered bool) {
+	l.dispatcher.mutex.Lock()
+	defer l.dispatcher.mutex.Unlock()
+	if l.blindCause = ""; isSteered {
+		l.blindCause = cluster.BlindSteered
+	}
+	l.receivedAt.Store(readMonotonicTime())
+}
+
 func (l *Lane) getBlindCause() cluster.BlindCause {
 	if l.getSilence() > blindness.Delay {
 		return cluster.BlindNoSubstream

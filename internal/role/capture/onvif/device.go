@@ -41,21 +41,31 @@ func ReadDevice(ctx context.Context, request captureapi.DeviceRequest) captureap
 }
 
 func (c *client) readSensors(ctx context.Context) (sensors []captureapi.Sensor, err error) {
+	err = c.tryMediaServices(ctx, func(media service) (err error) {
+		sensors, err = c.readMedia(ctx, media)
+		return err
+	})
+	return sensors, err
+}
+
+// tryMediaServices reads the device's clock and services. It calls read for Media2 before Media, which cannot describe H.265.
+func (c *client) tryMediaServices(ctx context.Context, read func(media service) error) error {
 	device := service{deviceNamespace, c.deviceURL}
 	if err := c.readClock(ctx, device); err != nil && !errors.Is(err, errFault) {
-		return nil, err
+		return err
 	}
-	services, err := c.listMediaServices(ctx, device)
-	if err != nil {
-		return nil, err
+	if err := c.readServices(ctx, device); err != nil {
+		return err
 	}
-	err = errors.New("the device has no media service, so it is no camera or encoder")
-	for _, media := range services {
-		if sensors, err = c.readMedia(ctx, media); !isUnsupported(err) {
-			break
+	err := errors.New("the device has no media service, so it is no camera or encoder")
+	for _, namespace := range []string{media2Namespace, media1Namespace} {
+		if media, exists := c.services[namespace]; exists {
+			if err = read(media); !isUnsupported(err) {
+				break
+			}
 		}
 	}
-	return sensors, err
+	return err
 }
 
 // isUnsupported reports whether an older service or operation may succeed where one has failed with err.
@@ -77,26 +87,27 @@ func (c *client) readClock(ctx context.Context, device service) error {
 	return err
 }
 
-// listMediaServices returns Media2 before Media, which cannot describe H.265.
-func (c *client) listMediaServices(ctx context.Context, device service) (services []service, err error) {
+func (c *client) readServices(ctx context.Context, device service) error {
 	var reply struct {
 		Services []struct{ Namespace, XAddr string } `xml:"Service"`
 		Media    string                              `xml:"Capabilities>Media>XAddr"`
+		PTZ      string                              `xml:"Capabilities>PTZ>XAddr"`
 	}
-	err = c.call(ctx, device, "GetServices", "<IncludeCapability>false</IncludeCapability>", &reply)
+	err := c.call(ctx, device, "GetServices", "<IncludeCapability>false</IncludeCapability>", &reply)
 	if isUnsupported(err) || err == nil && len(reply.Services) == 0 {
-		err = c.call(ctx, device, "GetCapabilities", "<Category>Media</Category>", &reply)
+		err = c.call(ctx, device, "GetCapabilities", "<Category>All</Category>", &reply)
 	}
-	addresses := map[string]string{media1Namespace: reply.Media}
+	addresses := map[string]string{media1Namespace: reply.Media, ptzNamespace: reply.PTZ}
 	for _, listed := range reply.Services {
 		addresses[strings.TrimSpace(listed.Namespace)] = listed.XAddr
 	}
-	for _, namespace := range []string{media2Namespace, media1Namespace} {
-		if reported, err := url.Parse(strings.TrimSpace(addresses[namespace])); err == nil && reported.Host != "" {
-			services = append(services, service{namespace, c.confineServiceURL(reported)})
+	c.services = map[string]service{}
+	for namespace, address := range addresses {
+		if reported, err := url.Parse(strings.TrimSpace(address)); err == nil && reported.Host != "" {
+			c.services[namespace] = service{namespace, c.confineServiceURL(reported)}
 		}
 	}
-	return services, err
+	return err
 }
 
 // confineServiceURL keeps the configured scheme and host. A device behind NAT reports its private address and port, so the

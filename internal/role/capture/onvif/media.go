@@ -24,14 +24,17 @@ var errNoProfile = errors.New("the device has no media profile with a video sour
 
 // profile has the fields of Media's Profile and of Media2's MediaProfile.
 type profile struct {
-	Token    string  `xml:"token,attr"`
-	Source1  string  `xml:"VideoSourceConfiguration>SourceToken"`
-	Encoder1 encoder `xml:"VideoEncoderConfiguration"`
-	Source2  string  `xml:"Configurations>VideoSource>SourceToken"`
-	Encoder2 encoder `xml:"Configurations>VideoEncoder"`
+	Token    string    `xml:"token,attr"`
+	Source1  string    `xml:"VideoSourceConfiguration>SourceToken"`
+	Encoder1 encoder   `xml:"VideoEncoderConfiguration"`
+	Source2  string    `xml:"Configurations>VideoSource>SourceToken"`
+	Encoder2 encoder   `xml:"Configurations>VideoEncoder"`
+	PTZ1     *struct{} `xml:"PTZConfiguration"`
+	PTZ2     *struct{} `xml:"Configurations>PTZ"`
 }
 
 type encoder struct {
+	Token       string `xml:"token,attr"`
 	Encoding    string
 	Width       int `xml:"Resolution>Width"`
 	Height      int `xml:"Resolution>Height"`
@@ -49,10 +52,11 @@ func (p profile) isRecordable() bool {
 	return name == "H264" || name == "H265" || name == "HEVC"
 }
 
-// readMedia orders the sensors by their tokens, since the order of profiles changes when one is added.
-func (c *client) readMedia(ctx context.Context, media service) ([]captureapi.Sensor, error) {
+// listSources returns each sensor's profiles. It orders the sensors by their tokens, since the order of profiles changes when
+// one is added.
+func (c *client) listSources(ctx context.Context, media service) (sources [][]profile, err error) {
 	var reply struct{ Profiles []profile }
-	arguments := map[string]string{media2Namespace: "<Type>VideoSource</Type><Type>VideoEncoder</Type>"}[media.namespace]
+	arguments := map[string]string{media2Namespace: "<Type>VideoSource</Type><Type>VideoEncoder</Type><Type>PTZ</Type>"}[media.namespace]
 	if err := c.call(ctx, media, "GetProfiles", arguments, &reply); err != nil {
 		return nil, err
 	}
@@ -67,12 +71,22 @@ func (c *client) readMedia(ctx context.Context, media service) ([]captureapi.Sen
 	} else if len(bySource) > maxSensorCount {
 		return nil, fmt.Errorf("the device has %d video sources, and the limit is %d", len(bySource), maxSensorCount)
 	}
-	var sensors []captureapi.Sensor
-	var lastFault error
 	for _, source := range slices.SortedFunc(maps.Keys(bySource), func(a, b string) int {
 		return cmp.Or(len(a)-len(b), strings.Compare(a, b)) // "source10" follows "source9".
 	}) {
-		sensor, err := c.readSensor(ctx, media, bySource[source])
+		sources = append(sources, bySource[source])
+	}
+	return sources, nil
+}
+
+func (c *client) readMedia(ctx context.Context, media service) (sensors []captureapi.Sensor, err error) {
+	sources, err := c.listSources(ctx, media)
+	if err != nil {
+		return nil, err
+	}
+	var lastFault error
+	for _, profiles := range sources {
+		sensor, err := c.readSensor(ctx, media, profiles)
 		if errors.Is(err, errFault) { // A recorder's empty channel
 			sensor, lastFault = captureapi.Sensor{Message: err.Error()}, err
 		} else if err != nil {

@@ -1,4 +1,4 @@
-// Package onvif finds ONVIF devices and reads their streams, by the Core, Media and Media2 specifications.
+// Package onvif finds ONVIF devices, reads their streams and controls them, by the Core, Media, Media2 and PTZ specifications.
 //
 // A device's replies are bounded in size and time. Credentials go only to the host of the configured URL: it replaces the
 // host of every address that the device reports, and no redirect or proxy is followed. No error quotes a device's text.
@@ -38,12 +38,14 @@ const (
 	securityBase  = "http://docs.oasis-open.org/wss/2004/01/oasis-200401-wss-"
 )
 
+// ErrLoginRejected counts toward a lockout of the account.
+var ErrLoginRejected = errors.New("the device refuses the login: check username and password, and that the user may use ONVIF")
+
 var (
-	errLoginRejected = errors.New("the device refuses the login: check username and password, and that the user may use ONVIF")
-	errLoginNeeded   = errors.New("the device needs a login to list its sensors")
-	errBasicLogin    = errors.New("the device asks for the password in plain text, which a search does not send: add it by its URL")
-	errNoService     = errors.New("the reply is not from an ONVIF service: check the port and path, and enable ONVIF on the device")
-	errFault         = errors.New("the device answered with a SOAP fault")
+	errLoginNeeded = errors.New("the device needs a login to list its sensors")
+	errBasicLogin  = errors.New("the device asks for the password in plain text, which a search does not send: add it by its URL")
+	errNoService   = errors.New("the reply is not from an ONVIF service: check the port and path, and enable ONVIF on the device")
+	errFault       = errors.New("the device answered with a SOAP fault")
 
 	// faultCode matches the codes that are safe to quote.
 	faultCode = regexp.MustCompile(`^[A-Za-z]{1,40}$`)
@@ -60,7 +62,8 @@ type client struct {
 	// usesToken is set once the device has asked for a WS-Security UsernameToken, which is dated by clockOffset.
 	usesToken   bool
 	clockOffset time.Duration
-	hasAnswered bool // as an ONVIF service
+	services    map[string]service // by namespace
+	hasAnswered bool               // as an ONVIF service
 }
 
 type envelope struct {
@@ -126,12 +129,12 @@ func (c *client) call(ctx context.Context, target service, operation, arguments 
 			return errLoginNeeded
 		case isRefused && len(challenges) > 0 && !c.usesToken:
 			if !c.digest.AcceptRejection(challenges, challengeCount) {
-				return errLoginRejected
+				return ErrLoginRejected
 			} else if c.request.IsSearch && c.digest.IsBasic() {
 				return errBasicLogin
 			}
 		case isRefused && (c.usesToken || c.digest.IsChallenged() || c.request.Username == ""):
-			return errLoginRejected
+			return ErrLoginRejected
 		case isRefused:
 			c.usesToken = true
 		case fault != nil:

@@ -16,7 +16,9 @@ type Role string
 const (
 	RoleViewer   Role = "viewer"
 	RoleOperator Role = "operator"
-	RoleAdmin    Role = "admin"
+	// RolePTZOperator also steers cameras, which takes them from their zones. It needs cluster.FormatVersion3.
+	RolePTZOperator Role = "ptz_operator"
+	RoleAdmin       Role = "admin"
 )
 
 // Errors that callers distinguish with errors.Is.
@@ -32,7 +34,7 @@ var (
 		"`faircam accept-credentials` on a control machine")
 )
 
-var roleOrder = []Role{RoleViewer, RoleOperator, RoleAdmin}
+var roleOrder = []Role{RoleViewer, RoleOperator, RolePTZOperator, RoleAdmin}
 
 // Includes reports whether r may do everything that other may. An unknown role includes nothing.
 func (r Role) Includes(other Role) bool {

@@ -54,6 +54,9 @@ func (p *parser) parseSources(input api.CameraSpec) {
 	} else if input.ONVIFSensor != 0 {
 		p.addError("body.onvif_sensor", input.ONVIFSensor, "it needs onvif_url: add that, or omit the sensor")
 	}
+	if p.spec.PTZPreset = strings.TrimSpace(input.PTZPreset); p.spec.PTZPreset != "" && deviceText == "" {
+		p.addError("body.ptz_preset", input.PTZPreset, "it needs onvif_url: add that, or omit the preset")
+	}
 	if deviceText == "" || strings.TrimSpace(input.MainURL) != "" {
 		p.spec.MainURL = p.parseURL("body.main_url", input.MainURL, p.stored.MainURL)
 	}
