@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/base/concurrency"
@@ -16,8 +18,9 @@ const (
 	maxUnbatchedCameraCount = 200
 	// batchInterval is the longest that a first read waits for others to share its request.
 	batchInterval = 20 * time.Millisecond
-	// maxBatchSize is what a gateway reads at once, so that no read of a batch waits for another.
-	maxBatchSize = 768 << 10
+	// A gateway reads a batch within these limits at once, so that none of its reads waits for another.
+	maxBatchLength = 64
+	maxBatchSize   = 512 << 10
 )
 
 // firstRead tests that a segment is readable as soon as it is acknowledged.
@@ -28,7 +31,10 @@ type firstRead struct {
 
 // readBatcher queues the first reads of all cameras. It is safe for concurrent use.
 type readBatcher struct {
-	ready  chan struct{}
+	ready chan struct{}
+	// slots has one unit for each running read. A limit on requests would let a slow gateway collect 64 times as many.
+	slots *semaphore.Weighted
+
 	mutex  sync.Mutex
 	queued []firstRead
 }
@@ -49,7 +55,7 @@ func (b *readBatcher) takeReads() (reads []firstRead) {
 
 // runFirstReads starts every queued read until ctx ends. No request waits for an earlier one, except for a read slot.
 func (o *Observer) runFirstReads(ctx context.Context) error {
-	maxLength, interval := api.MaxSegmentBatchLength, batchInterval
+	maxLength, interval := maxBatchLength, batchInterval
 	if o.config.RunCameraCount <= maxUnbatchedCameraCount {
 		maxLength, interval = 1, 0
 	}
@@ -66,6 +72,9 @@ func (o *Observer) runFirstReads(ctx context.Context) error {
 			for ; length < min(len(reads), maxLength) && size+reads[length].tracked.size <= maxBatchSize; length++ {
 				size += reads[length].tracked.size
 			}
+			if err := o.batcher.slots.Acquire(ctx, int64(length)); err != nil {
+				return err
+			}
 			batch := reads[:length]
 			requests.Go(func() { o.readBatch(ctx, batch) })
 			reads = reads[length:]
@@ -76,13 +85,9 @@ func (o *Observer) runFirstReads(ctx context.Context) error {
 
 // readBatch verifies the segments of batch with one request, and leaves those that fail to their watchers.
 func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
-	defer func() {
-		for _, read := range batch {
-			read.finish()
-		}
-	}()
 	if len(batch) == 1 {
 		batch[0].watcher.readSegment(ctx, batch[0].tracked)
+		batch[0].finish()
 		return
 	}
 	names, unanswered := make([]string, len(batch)), make(map[string]firstRead, len(batch))
@@ -92,9 +97,14 @@ func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
 	}
 	handleEntry := func(name string, body []byte, readError error) {
 		read, isExpected := unanswered[name]
-		if delete(unanswered, name); isExpected && readError == nil {
+		if !isExpected {
+			return
+		}
+		delete(unanswered, name)
+		defer read.finish()
+		if readError == nil {
 			read.watcher.acceptBody(read.tracked, body)
-		} else if isExpected {
+		} else {
 			read.watcher.handleReadError(read.tracked, readError)
 		}
 	}
@@ -106,10 +116,13 @@ func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
 	release(buffer)
 	if err != nil {
 		o.countRetry("read a batch of segments", err)
-		return
 	}
-	for name := range unanswered {
-		handleEntry(name, nil, errOmittedFromBatch)
+	for name, read := range unanswered {
+		if err == nil {
+			handleEntry(name, nil, errOmittedFromBatch)
+		} else {
+			read.finish()
+		}
 	}
 }
 
@@ -117,6 +130,7 @@ var errOmittedFromBatch = api.NewProblem(http.StatusNotFound, "the reply to its 
 
 // finish returns the segment to its watcher, which repeats a failed read.
 func (r firstRead) finish() {
+	r.watcher.observer.batcher.slots.Release(1)
 	r.watcher.mutex.Lock()
 	defer r.watcher.mutex.Unlock()
 	if r.tracked.isInBatch = false; r.tracked.needsRead {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/faircam/faircam/internal/api"
@@ -74,7 +75,7 @@ type Config struct {
 	RecheckTimes []time.Duration
 	// ReadsBackAtEnd verifies every retained segment again after the run.
 	ReadsBackAtEnd bool
-	// MaxReadCount bounds the concurrent reads from each gateway. Zero selects a default.
+	// MaxReadCount bounds the concurrent reads from each gateway. It is at least 64, or zero for a default.
 	MaxReadCount int
 	ShardIndex   int
 	Logger       *slog.Logger
@@ -117,13 +118,15 @@ func NewObserver(config Config) *Observer {
 		auditSlots: make(chan struct{}, maxConcurrentAudits*gatewayCount), probeSlots: make(chan struct{}, maxConcurrentProbes),
 		result: *newObservations(),
 	}
-	o.batcher.ready = make(chan struct{}, 1)
+	o.batcher.ready, o.batcher.slots = make(chan struct{}, 1), semaphore.NewWeighted(int64(readCount))
 	for range readCount {
 		o.readBuffers <- nil
 	}
 	for index, camera := range config.Cameras {
 		o.watchers[camera.ID] = newCameraWatcher(o, camera, float64(index)/float64(len(config.Cameras)))
-		o.watchers[camera.ID].gatewayIndex = index % gatewayCount
+		if gatewayCount > 1 { // The first has the batches.
+			o.watchers[camera.ID].gatewayIndex = 1 + index%(gatewayCount-1)
+		}
 	}
 	return o
 }

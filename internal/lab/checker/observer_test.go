@@ -84,6 +84,10 @@ type mockGateway struct {
 	isReadBack bool
 	// breaksBatches closes the connection after the first entry of each batch.
 	breaksBatches bool
+	// A batch takes batchDelay, and batchedCount of its segments are then being read.
+	batchDelay     time.Duration
+	batchedCount   atomic.Int64
+	hasExcessReads atomic.Bool
 	// otherCameras have healthySegments and no intrusion.
 	otherCameras    []string
 	healthySegments []*mockSegment
@@ -173,8 +177,13 @@ func (g *mockGateway) selectCamera(camera string) *mockGateway {
 }
 
 func (g *mockGateway) writeBatch(writer http.ResponseWriter, request *http.Request) {
-	archive := tar.NewWriter(writer)
-	for name := range strings.SplitSeq(request.URL.Query().Get("id"), ",") {
+	archive, names := tar.NewWriter(writer), strings.Split(request.URL.Query().Get("id"), ",")
+	if g.batchedCount.Add(int64(len(names))) > defaultMaxReadCount {
+		g.hasExcessReads.Store(true)
+	}
+	time.Sleep(g.batchDelay)
+	g.batchedCount.Add(-int64(len(names)))
+	for _, name := range names {
 		camera, id, _ := strings.Cut(name, "/")
 		source := g.selectCamera(camera)
 		index := slices.IndexFunc(source.segments, func(s *mockSegment) bool { return s.ID == id })
@@ -416,6 +425,17 @@ func TestEverySegmentIsReadAtItsAcknowledgement(t *testing.T) {
 			}, SegmentLost)
 		}
 	}
+}
+
+func TestSlowGatewayGetsNoMoreReadsThanTheLimit(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		g := newMockGateway(100)
+		g.batchDelay = 3900 * time.Millisecond
+		result, err := checkMockGateway(t, g, largeRunCameraCount)
+		assert.NoError(t, err)
+		assert.Empty(t, result.Violations)
+		assert.False(t, g.hasExcessReads.Load())
+	})
 }
 
 func TestBatchThatOmitsASegmentIsALoss(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 const (
 	// batchReadBudget bounds the estimated bytes of the running and unsent reads of one batch.
 	batchReadBudget = 1 << 20
+	// batchReadOverhead is charged for each read's goroutine.
+	batchReadOverhead = 8 << 10
 	// batchFlushInterval bounds how long a slow read withholds the entries that are complete.
 	batchFlushInterval = 50 * time.Millisecond
 )
@@ -45,6 +47,10 @@ type batchItem struct {
 	sequence uint64
 	stored   segment.Segment
 	err      error
+}
+
+func (item *batchItem) estimateMemory() int64 {
+	return estimateSegmentSize(&item.call.camera) + batchReadOverhead
 }
 
 // parseBatchItems refuses the whole batch if it names a camera that the caller cannot read here.
@@ -104,13 +110,13 @@ func (s *playbackService) writeBatchItems(call *request, output *bulkWriter, unr
 	defer flush.Stop()
 	for runningCount > 0 || len(unread) > 0 {
 		for ; len(unread) > 0 && runningSize < batchReadBudget; unread = unread[1:] {
-			runningCount, runningSize = runningCount+1, runningSize+estimateSegmentSize(&unread[0].call.camera)
+			runningCount, runningSize = runningCount+1, runningSize+unread[0].estimateMemory()
 			go s.readBatchItem(ctx, &unread[0], finished)
 		}
 		var err error
 		select {
 		case item := <-finished:
-			runningCount, runningSize = runningCount-1, runningSize-estimateSegmentSize(&item.call.camera)
+			runningCount, runningSize = runningCount-1, runningSize-item.estimateMemory()
 			err = s.writeBatchItem(call, archive, item)
 		case <-flush.C:
 			err = buffered.Flush()
