@@ -178,7 +178,7 @@ func (r *coordinator) collectShards(ctx context.Context, record *runRecord, faul
 	duration := r.plan.Scenario.Duration
 	record.Truth = checker.Truth{
 		Duration: duration, Faults: faults, Cameras: r.simulators.buildTruth(record.Start, duration),
-		Machines: map[string]string{},
+		Machines: map[string]string{}, Elections: listElections(record.Processes, r.schedule.getClusterStart()),
 	}
 	for _, member := range r.cluster.nodes {
 		record.Truth.Machines[member.Name] = member.Machine

@@ -53,6 +53,7 @@ func (r *Report) setPhaseLimits(s scenario.Scenario, record *runRecord) {
 		checker.PhaseSegmentTotal: storage + roundTrip, checker.PhaseSegmentStorage: storage,
 		checker.PhaseSegmentDelivery:   roundTrip,
 		checker.PhaseFailoverDetection: detection, checker.PhaseFailoverFrame: detection + gop,
+		checker.PhaseFailoverElection:        failoverStepTime,
 		checker.PhaseFailoverAnalysis:        detection + gop + analysis,
 		checker.PhaseFailoverAcknowledgement: detection + gop + failoverStepTime + storage,
 		checker.PhaseFailoverBacklog:         detection + gop + failoverStepTime + storage,
@@ -60,6 +61,20 @@ func (r *Report) setPhaseLimits(s scenario.Scenario, record *runRecord) {
 	for index := range r.Phases {
 		r.Phases[index].Limit = checker.ConvertToMilliseconds(limits[r.Phases[index].Name])
 	}
+}
+
+// listElections returns the times after clusterStart at which each control node became the leader, by name.
+func listElections(histories []processHistory, clusterStart time.Time) map[string][]time.Duration {
+	elections := map[string][]time.Duration{}
+	for _, history := range histories {
+		for _, sample := range history.Samples {
+			at, name := time.UnixMilli(int64(sample.ElectionTime*1000)).Sub(clusterStart), history.Node.Name
+			if at > 0 && !slices.Contains(elections[name], at) {
+				elections[name] = append(elections[name], at)
+			}
+		}
+	}
+	return elections
 }
 
 func computeMeanCommitTime(histories []processHistory) time.Duration {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/lab/checker"
 )
 
@@ -40,10 +41,12 @@ type processHistory struct {
 }
 
 type processSample struct {
-	At                                                                     time.Duration
-	StartTime, CPUSeconds, CalibratedSeconds                               float64
-	RSSBytes, GoroutineCount, DescriptorCount                              float64
-	RunQueueSeconds, CommitSeconds, CommitCount, SentBytes                 float64
+	At                                                     time.Duration
+	StartTime, CPUSeconds, CalibratedSeconds               float64
+	RSSBytes, GoroutineCount, DescriptorCount              float64
+	RunQueueSeconds, CommitSeconds, CommitCount, SentBytes float64
+	// ElectionTime is the Unix time, in seconds of the cluster's clock, at which a control node last became the leader.
+	ElectionTime                                                           float64
 	HostBusySeconds, HostStolenSeconds, HostIOWaitSeconds, HostIdleSeconds float64
 }
 
@@ -137,6 +140,7 @@ func fetchMetrics(ctx context.Context, client *http.Client, url string) (process
 		"go_goroutines": &sample.GoroutineCount, "process_open_fds": &sample.DescriptorCount,
 		"faircam_run_queue_seconds_total": &sample.RunQueueSeconds, "process_network_transmit_bytes_total": &sample.SentBytes,
 		"faircam_disk_commit_seconds_total": &sample.CommitSeconds, "faircam_disk_commits_total": &sample.CommitCount,
+		"faircam_control_election_timestamp_seconds":    &sample.ElectionTime,
 		`faircam_host_cpu_seconds_total{mode="busy"}`:   &sample.HostBusySeconds,
 		`faircam_host_cpu_seconds_total{mode="steal"}`:  &sample.HostStolenSeconds,
 		`faircam_host_cpu_seconds_total{mode="iowait"}`: &sample.HostIOWaitSeconds,
@@ -156,7 +160,7 @@ func fetchMetrics(ctx context.Context, client *http.Client, url string) (process
 	return sample, scanner.Err()
 }
 
-// summarizeUsage returns each role's use of CPU and memory in window.
+// summarizeUsage returns each role's use of CPU and memory in window. A node in a capture node's process counts for that role.
 func summarizeUsage(histories []processHistory, window checker.Interval) map[cluster.Role]RoleUsage {
 	usages := map[cluster.Role]RoleUsage{}
 	for _, history := range histories {
@@ -164,8 +168,11 @@ func summarizeUsage(histories []processHistory, window checker.Interval) map[clu
 		if len(samples) < 2 {
 			continue
 		}
-		usage, seconds, peakRSS := usages[history.Node.Role], (samples[len(samples)-1].At - samples[0].At).Seconds(),
-			samples[0].RSSBytes
+		role, isHosted := history.Node.Role, samples[0].GoroutineCount == 0 && slices.Contains(node.HostedRoles, history.Node.Role)
+		if isHosted { // Its work is in its host's CPU time.
+			role = cluster.RoleCapture
+		}
+		usage, seconds, peakRSS := usages[role], (samples[len(samples)-1].At - samples[0].At).Seconds(), samples[0].RSSBytes
 		for index, sample := range samples[1:] {
 			previous := samples[index]
 			if !isSameProcess(previous, sample) {
@@ -178,10 +185,12 @@ func summarizeUsage(histories []processHistory, window checker.Interval) map[clu
 				usage.RSSGrowthMiB = max(usage.RSSGrowthMiB, (sample.RSSBytes-samples[0].RSSBytes)/mebibyte)
 			}
 		}
-		usage.ProcessCount++
+		if !isHosted {
+			usage.ProcessCount++
+		}
 		usage.PeakRSSMiB = max(usage.PeakRSSMiB, peakRSS/mebibyte)
 		usage.TotalPeakRSSMiB += peakRSS / mebibyte
-		usages[history.Node.Role] = usage
+		usages[role] = usage
 	}
 	return usages
 }

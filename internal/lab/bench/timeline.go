@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -124,8 +125,11 @@ func (t *timeline) performStep(ctx context.Context, step scenario.Step, nodes []
 	if step.Fault == scenario.Observe {
 		return nil
 	}
-	t.logger.Info("timeline entry", "at", step.At, "name", step.Name, "fault", step.Fault, "nodes", names, "camera_count",
-		len(step.CameraIndexes))
+	targets := slog.Any("nodes", names)
+	if step.Fault.Category() == scenario.CategoryCamera {
+		targets = slog.Int("camera_count", len(step.CameraIndexes))
+	}
+	t.logger.Info("timeline entry", "at", step.At, "name", step.Name, "fault", step.Fault, targets)
 	switch {
 	case step.Fault.Category() == scenario.CategoryCamera:
 		fault.Cameras, err = t.simulators.injectFault(ctx, step, t.schedule.start)

@@ -16,6 +16,8 @@ type Truth struct {
 	Faults   []Fault
 	// Machines has the machine of each node, by name.
 	Machines map[string]string
+	// Elections has the times at which each control node says that it became the leader. No verdict depends on them.
+	Elections map[string][]time.Duration
 }
 
 // CameraTruth is the simulator's log of one camera.

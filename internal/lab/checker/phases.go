@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/faircam/faircam/internal/cluster"
 )
 
 // The phases of an alert and of a segment follow each other, and add up to their total. Those of a failover each count
@@ -22,6 +24,7 @@ const (
 	PhaseSegmentStorage  = "segment.storage"  // to acknowledged_at
 	PhaseSegmentDelivery = "segment.delivery" // to the client
 
+	PhaseFailoverElection        = "failover.election"              // another control node leads, if the leader failed
 	PhaseFailoverDetection       = "failover.node_down"             // a client is told that a node is down
 	PhaseFailoverFrame           = "failover.first_frame"           // the capture of the new owner's first recorded frame
 	PhaseFailoverAnalysis        = "failover.first_analysis"        // the new owner reports an analyzed frame
@@ -32,7 +35,8 @@ const (
 var phaseNames = []string{
 	PhaseAlertTotal, PhaseAlertSampling, PhaseAlertAnalysis, PhaseAlertDelivery, PhaseAlertFanOut, PhaseAlertTail,
 	PhaseSegmentTotal, PhaseSegmentStorage, PhaseSegmentDelivery,
-	PhaseFailoverDetection, PhaseFailoverFrame, PhaseFailoverAnalysis, PhaseFailoverAcknowledgement, PhaseFailoverBacklog,
+	PhaseFailoverElection, PhaseFailoverDetection, PhaseFailoverFrame,
+	PhaseFailoverAnalysis, PhaseFailoverAcknowledgement, PhaseFailoverBacklog,
 }
 
 // phasePrefix marks the distributions that hold one machine's samples of a phase.
@@ -196,9 +200,28 @@ func (e *evaluation) measureDetection() {
 	}
 }
 
+// measureElections counts the first election during each failure of a control node, for the winner's machine.
+func (e *evaluation) measureElections() {
+	for _, fault := range e.truth.Faults {
+		if !fault.isMachineFailure() || !slices.ContainsFunc(fault.Nodes, func(node Node) bool { return node.Role == cluster.RoleControl }) {
+			continue
+		}
+		winner, searched := "", Interval{fault.getActualStart(), fault.End}
+		for name, times := range e.truth.Elections {
+			if index := slices.IndexFunc(times, searched.Contains); index >= 0 && !fault.hasNode(name) {
+				winner, searched.End = name, times[index]
+			}
+		}
+		if winner != "" {
+			e.addPhaseSample(PhaseFailoverElection, winner, "", searched.Start, searched.Length())
+		}
+	}
+}
+
 // buildPhases returns the phases that have samples.
 func (e *evaluation) buildPhases() []Phase {
 	e.measureDetection()
+	e.measureElections()
 	phases := []Phase{}
 	for _, name := range phaseNames {
 		percent := 99.0

@@ -121,6 +121,8 @@ func TestPhasesFollowTheDefinitions(t *testing.T) {
 	r := newTestRun()
 	r.Machines = map[string]string{"capture-0": "first", "capture-1": "second"}
 	r.addNodeFault(scenario.Kill, 10.5, ownerNode)
+	r.Faults[0].Nodes = append(slices.Clip(r.Faults[0].Nodes), Node{Name: "control-0", Role: cluster.RoleControl})
+	r.Elections = map[string][]time.Duration{"control-1": {time.Second, 11400 * time.Millisecond}, "control-2": {12 * time.Second}}
 	r.observations.NodeFailures = map[string][]time.Duration{ownerNode.Name: {time.Second, 11700 * time.Millisecond}}
 	r.camera.ReportingPeriods = []ReportingPeriod{{newInterval(0, 10.5), "capture-0"}, {newInterval(12.2, 60), "capture-1"}}
 	for index := range r.camera.Segments {
@@ -142,7 +144,7 @@ func TestPhasesFollowTheDefinitions(t *testing.T) {
 		PhaseAlertTotal: 300, PhaseAlertSampling: 100, PhaseAlertAnalysis: 30, PhaseAlertDelivery: 70, PhaseAlertFanOut: 100,
 		PhaseAlertTail: 0, PhaseSegmentTotal: 50, PhaseSegmentStorage: 40, PhaseSegmentDelivery: 10,
 		PhaseFailoverDetection: 1200, PhaseFailoverFrame: 1500, PhaseFailoverAnalysis: 1700,
-		PhaseFailoverAcknowledgement: 4550, PhaseFailoverBacklog: 9500,
+		PhaseFailoverAcknowledgement: 4550, PhaseFailoverBacklog: 9500, PhaseFailoverElection: 900,
 	}, maximums)
 	assert.Equal(t, "first", lastMachines[PhaseFailoverDetection])
 	assert.Equal(t, "second", lastMachines[PhaseFailoverAcknowledgement])

@@ -162,6 +162,7 @@ func (s *server) followElections(ctx context.Context, replica *replica) error {
 		if !member.IsLeader() {
 			s.stopLeader()
 		} else if s.leader.Load() == nil {
+			s.metrics.electionTime.Set(float64(s.env.Clock.Now()) / float64(time.Second))
 			s.leader.Store(startLeader(ctx, s, replica))
 		}
 		// etcd announces a new leader but not the loss of one, so only a leader has to poll.

@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	heartbeats, watchMessages, committedBytes, trials prometheus.Counter
-	watches                                           prometheus.Gauge
+	watches, electionTime                             prometheus.Gauge
 	commitSeconds                                     prometheus.Histogram
 	cameraMoves, refusals                             *prometheus.CounterVec
 	// Only the leader sets these.
@@ -43,6 +43,7 @@ func newMetrics(s *server) *metrics {
 		watchMessages:  newCounter("watch_messages_total", "Messages sent to the views of nodes.").WithLabelValues(),
 		committedBytes: newCounter("committed_bytes_total", "Bytes of the values written to etcd.").WithLabelValues(),
 		watches:        newGauge("watches", "Open watches.").WithLabelValues(),
+		electionTime:   newGauge("election_timestamp_seconds", "When this node last became the leader, or 0.").WithLabelValues(),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "commit_seconds", Help: "Duration of etcd write transactions.",
 		}),
