@@ -47,18 +47,19 @@ type Options struct {
 
 // Client is a node's connection to the control plane. It is safe for concurrent use.
 type Client struct {
+	*view
+	leaderReplies
+	generationStore
+
 	env      controlenv.Environment
 	role     cluster.Role
 	options  Options
-	view     *view
 	router   *router
 	prepared preparedEpochs
 	// hasHadRevocations means that this process has applied a view without a suspension. Only applyUpdate uses it.
 	hasHadRevocations bool
 
 	registration atomic.Pointer[cluster.Node]
-	lastReply    atomic.Pointer[receivedReply]
-	generation   atomic.Pointer[cluster.ControlGeneration]
 	// announcedAddress is from the latest LeaderAnnouncement.
 	announcedAddress atomic.Pointer[string]
 	// duplicateSince is when the leader began to refuse this node because another process has its name.
@@ -91,7 +92,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	AnnounceLeaderMethod.Handle(env.Server, rpc.FromControl, c.noteAnnouncedLeader)
 	getClusterTimeMethod.Handle(env.Server, rpc.FromCapture, c.getClusterTime)
 	c.SetCapacity(options.Capacity)
-	c.loadGeneration()
+	c.loadGeneration(c.env)
 	persistedWallOffset := c.loadView()
 	persistedRevision := c.GetRevision()
 

@@ -22,7 +22,7 @@ func DecodeEventGroup(document Document) (group cluster.EventGroup) {
 }
 
 // GetEventGroup returns the view's event group.
-func (c *Client) GetEventGroup() cluster.EventGroup {
-	document, _ := c.GetDocument(EventGroupKind, EventGroupKey)
+func (v *view) GetEventGroup() cluster.EventGroup {
+	document, _ := v.GetDocument(EventGroupKind, EventGroupKey)
 	return DecodeEventGroup(document)
 }

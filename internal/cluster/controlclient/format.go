@@ -4,13 +4,13 @@ import "github.com/faircam/faircam/internal/cluster"
 
 // HasClusterVersion reports whether the formats, fields and messages of version may be used. Once true, it stays true,
 // also across a restart without control and a restore.
-func (c *Client) HasClusterVersion(version int) bool {
-	return c.GetSettings().HasClusterVersion(version)
+func (v *view) HasClusterVersion(version int) bool {
+	return v.GetSettings().HasClusterVersion(version)
 }
 
 // RequireClusterVersion returns an ErrConflict that names feature, unless the cluster has version.
-func (c *Client) RequireClusterVersion(version int, feature string) error {
-	if err := CheckClusterVersion(c.GetSettings(), version, feature); err != nil {
+func (v *view) RequireClusterVersion(version int, feature string) error {
+	if err := CheckClusterVersion(v.GetSettings(), version, feature); err != nil {
 		return err
 	}
 	return nil
@@ -32,11 +32,11 @@ func CheckFieldVersions(settings cluster.Settings, value any) *Error {
 }
 
 // CheckSpecFormat is CheckFieldVersions for requested. A gateway must call it, because an older leader drops such a field.
-func (c *Client) CheckSpecFormat(requested *cluster.CameraSpec) *Error {
+func (v *view) CheckSpecFormat(requested *cluster.CameraSpec) *Error {
 	if requested.Detector == cluster.DetectorNone {
-		if err := CheckClusterVersion(c.GetSettings(), cluster.FormatVersion3, "detector none"); err != nil {
+		if err := CheckClusterVersion(v.GetSettings(), cluster.FormatVersion3, "detector none"); err != nil {
 			return err
 		}
 	}
-	return CheckFieldVersions(c.GetSettings(), requested)
+	return CheckFieldVersions(v.GetSettings(), requested)
 }

@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 )
 
 const generationFileName = "control-generation.json"
@@ -43,29 +45,34 @@ func WriteGeneration(path string, generation cluster.ControlGeneration) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (c *Client) getGeneration() cluster.ControlGeneration {
-	if generation := c.generation.Load(); generation != nil {
+// generationStore has the highest control generation that the node has seen.
+type generationStore struct {
+	generation atomic.Pointer[cluster.ControlGeneration]
+}
+
+func (s *generationStore) getGeneration() cluster.ControlGeneration {
+	if generation := s.generation.Load(); generation != nil {
 		return *generation
 	}
 	return cluster.ControlGeneration{}
 }
 
 // loadGeneration continues after an error, because the next heartbeat reply restores the generation.
-func (c *Client) loadGeneration() {
-	generation, err := ReadGeneration(filepath.Join(c.env.DataDirectory, generationFileName))
+func (s *generationStore) loadGeneration(env controlenv.Environment) {
+	generation, err := ReadGeneration(filepath.Join(env.DataDirectory, generationFileName))
 	if err != nil {
-		c.env.Logger.Warn("ignoring the stored control generation", "error", err)
+		env.Logger.Warn("ignoring the stored control generation", "error", err)
 	}
-	c.generation.Store(&generation)
+	s.generation.Store(&generation)
 }
 
 // adoptGeneration stores the generation of a heartbeat reply if it is higher than the node's.
-func (c *Client) adoptGeneration(generation cluster.ControlGeneration) {
-	if generation.Number <= c.getGeneration().Number {
+func (s *generationStore) adoptGeneration(env controlenv.Environment, generation cluster.ControlGeneration) {
+	if generation.Number <= s.getGeneration().Number {
 		return
 	}
-	c.generation.Store(&generation)
-	if err := WriteGeneration(filepath.Join(c.env.DataDirectory, generationFileName), generation); err != nil {
-		c.env.Logger.Warn("the control generation is not stored", "error", err)
+	s.generation.Store(&generation)
+	if err := WriteGeneration(filepath.Join(env.DataDirectory, generationFileName), generation); err != nil {
+		env.Logger.Warn("the control generation is not stored", "error", err)
 	}
 }

@@ -3,6 +3,7 @@ package controlclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,42 +35,47 @@ type receivedReply struct {
 	route      *route
 }
 
+// leaderReplies answers queries from the latest heartbeat reply.
+type leaderReplies struct {
+	lastReply atomic.Pointer[receivedReply]
+}
+
 // IsConnected reports whether a leader has answered a heartbeat in the last 3 s.
-func (c *Client) IsConnected() bool {
-	return time.Since(c.lastReply.Load().receivedAt) < connectedTimeout
+func (r *leaderReplies) IsConnected() bool {
+	return time.Since(r.lastReply.Load().receivedAt) < connectedTimeout
 }
 
 // HasSuccessor reports whether another capture node may take this node's cameras. The last leader's answer holds
 // through an election.
-func (c *Client) HasSuccessor() bool {
-	reply := c.lastReply.Load()
+func (r *leaderReplies) HasSuccessor() bool {
+	reply := r.lastReply.Load()
 	return reply.HasSuccessor && time.Since(reply.receivedAt) < maxElectionDuration
 }
 
 // IsDiskMeasurementRequested reports whether admission needs this node's sustained disk write rate.
-func (c *Client) IsDiskMeasurementRequested() bool {
-	return c.IsConnected() && c.lastReply.Load().MeasureDisks
+func (r *leaderReplies) IsDiskMeasurementRequested() bool {
+	return r.IsConnected() && r.lastReply.Load().MeasureDisks
 }
 
 // GetSamplingShare returns the cluster-wide sampling rate per unit of priority weight, in frames per
 // second: a camera samples at min(5, max(1, share*weight)). It is zero while no leader answers.
-func (c *Client) GetSamplingShare() float64 {
-	if !c.IsConnected() {
+func (r *leaderReplies) GetSamplingShare() float64 {
+	if !r.IsConnected() {
 		return 0
 	}
-	return c.lastReply.Load().SamplingShare
+	return r.lastReply.Load().SamplingShare
 }
 
 // GetSlowMachine returns HeartbeatReply.SlowMachine, or "" while no leader answers.
-func (c *Client) GetSlowMachine() string {
-	if !c.IsConnected() {
+func (r *leaderReplies) GetSlowMachine() string {
+	if !r.IsConnected() {
 		return ""
 	}
-	return c.lastReply.Load().SlowMachine
+	return r.lastReply.Load().SlowMachine
 }
 
 // IsDiskSpaceShort returns the last HeartbeatReply.IsDiskSpaceShort. No space is freed while no leader answers.
-func (c *Client) IsDiskSpaceShort() bool { return c.lastReply.Load().IsDiskSpaceShort }
+func (r *leaderReplies) IsDiskSpaceShort() bool { return r.lastReply.Load().IsDiskSpaceShort }
 
 // heartbeatSender is the state of the heartbeat loop.
 type heartbeatSender struct {
@@ -154,7 +160,7 @@ func (s *heartbeatSender) sendHeartbeat(ctx context.Context, isRetry bool) error
 		s.adoptPeerClock(peerSamples)
 		return result.err
 	}
-	s.adoptGeneration(result.Generation)
+	s.adoptGeneration(s.env, result.Generation)
 	s.router.selectAddress(result.address)
 	if result.NeedsRegistration {
 		return nil

@@ -1,9 +1,9 @@
 package controlclient
 
 // GetMedianLateShare returns HeartbeatReply.MedianLateShare, or zero while no leader answers.
-func (c *Client) GetMedianLateShare() float64 {
-	if !c.IsConnected() {
+func (r *leaderReplies) GetMedianLateShare() float64 {
+	if !r.IsConnected() {
 		return 0
 	}
-	return c.lastReply.Load().MedianLateShare
+	return r.lastReply.Load().MedianLateShare
 }

@@ -36,8 +36,8 @@ func ComputeModelDigest(data []byte) string {
 }
 
 // GetModel returns the view's model, or the zero value.
-func (c *Client) GetModel() (model cluster.Model) {
-	document, _ := c.GetDocument(ModelKind, modelKey)
+func (v *view) GetModel() (model cluster.Model) {
+	document, _ := v.GetDocument(ModelKind, modelKey)
 	if Decoder.Unmarshal(document.Value, &model) != nil {
 		return cluster.Model{}
 	}
@@ -45,21 +45,21 @@ func (c *Client) GetModel() (model cluster.Model) {
 }
 
 // GetModelRevision changes with the result of GetModel. It is zero until a model has been set.
-func (c *Client) GetModelRevision() int64 {
-	document, _ := c.GetDocument(ModelKind, modelKey)
+func (v *view) GetModelRevision() int64 {
+	document, _ := v.GetDocument(ModelKind, modelKey)
 	return document.Revision
 }
 
 // HasModel reports whether a camera with the inference detector can be analyzed once the detect nodes are up.
-func (c *Client) HasModel() bool {
-	return c.GetModel().SHA256 != "" || slices.ContainsFunc(c.ListNodes(cluster.RoleDetect), func(node cluster.Node) bool {
+func (v *view) HasModel() bool {
+	return v.GetModel().SHA256 != "" || slices.ContainsFunc(v.ListNodes(cluster.RoleDetect), func(node cluster.Node) bool {
 		return node.Capacity.HasModel && !node.IsLeaving()
 	})
 }
 
 // GetClassCount returns the largest cluster.Capacity.ClassCount of the detect nodes.
-func (c *Client) GetClassCount() (classCount int) {
-	for _, node := range c.ListNodes(cluster.RoleDetect) {
+func (v *view) GetClassCount() (classCount int) {
+	for _, node := range v.ListNodes(cluster.RoleDetect) {
 		if !node.IsLeaving() {
 			classCount = max(classCount, node.Capacity.ClassCount)
 		}

@@ -9,26 +9,26 @@ import (
 )
 
 // GetCamera returns a camera of the view. Its slices and maps are shared and read-only.
-func (c *Client) GetCamera(id string) (cluster.Camera, bool) {
-	camera, exists := c.GetCameraHead(id)
+func (v *view) GetCamera(id string) (cluster.Camera, bool) {
+	camera, exists := v.GetCameraHead(id)
 	return *camera.Expand(), exists
 }
 
 // GetCameraHead is GetCamera, except that on a gateway the Epochs may be only those that cluster.EpochPacker leaves.
-func (c *Client) GetCameraHead(id string) (cluster.Camera, bool) {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	if camera, ok := c.view.cameras[id]; ok {
+func (v *view) GetCameraHead(id string) (cluster.Camera, bool) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	if camera, ok := v.cameras[id]; ok {
 		return *camera, true
 	}
 	return cluster.Camera{}, false
 }
 
 // ListCameras returns the cameras of the view sorted by ID, including removed ones. Each is like a result of GetCameraHead.
-func (c *Client) ListCameras() []cluster.Camera {
-	c.view.mutex.RLock()
-	cameras := slices.Collect(maps.Values(c.view.cameras))
-	c.view.mutex.RUnlock()
+func (v *view) ListCameras() []cluster.Camera {
+	v.mutex.RLock()
+	cameras := slices.Collect(maps.Values(v.cameras))
+	v.mutex.RUnlock()
 	slices.SortFunc(cameras, func(a, b *cluster.Camera) int { return strings.Compare(a.ID, b.ID) })
 	return copyCameras(cameras)
 }
@@ -42,23 +42,23 @@ func copyCameras(cameras []*cluster.Camera) []cluster.Camera {
 }
 
 // GetNode returns a node of the view, or one that a camera returned by an earlier call refers to.
-func (c *Client) GetNode(name string) (cluster.Node, bool) {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	node, ok := c.view.nodes[name]
+func (v *view) GetNode(name string) (cluster.Node, bool) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	node, ok := v.nodes[name]
 	if !ok {
-		node, ok = c.view.otherNodes[name]
+		node, ok = v.otherNodes[name]
 	}
 	return node, ok
 }
 
 // ListNodes returns the view's nodes of a role sorted by name, without removed ones. The empty role
 // selects every role.
-func (c *Client) ListNodes(role cluster.Role) []cluster.Node {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
+func (v *view) ListNodes(role cluster.Role) []cluster.Node {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
 	var nodes []cluster.Node
-	for _, node := range c.view.nodes {
+	for _, node := range v.nodes {
 		if (role == "" || node.Role == role) && node.State != cluster.NodeRemoved {
 			nodes = append(nodes, node)
 		}
@@ -68,10 +68,10 @@ func (c *Client) ListNodes(role cluster.Role) []cluster.Node {
 }
 
 // HasRemovedNode reports whether the view has a node of role that ListNodes omits.
-func (c *Client) HasRemovedNode(role cluster.Role) bool {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	for _, node := range c.view.nodes {
+func (v *view) HasRemovedNode(role cluster.Role) bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	for _, node := range v.nodes {
 		if node.Role == role && node.State == cluster.NodeRemoved {
 			return true
 		}
@@ -93,32 +93,32 @@ func (c *Client) ListSubset(role cluster.Role) []cluster.Node {
 }
 
 // GetSettings returns the cluster-wide settings.
-func (c *Client) GetSettings() cluster.Settings {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	return c.view.settings
+func (v *view) GetSettings() cluster.Settings {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return v.settings
 }
 
 // GetRevision returns the revision of the view, which increases with every change.
-func (c *Client) GetRevision() int64 {
-	revision, _ := c.view.getRevision()
+func (v *view) GetRevision() int64 {
+	revision, _ := v.getRevision()
 	return revision
 }
 
 // GetDocument returns a document from a gateway's view.
-func (c *Client) GetDocument(kind, key string) (Document, bool) {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	document, ok := c.view.documents[documentKey{kind, key}]
+func (v *view) GetDocument(kind, key string) (Document, bool) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	document, ok := v.documents[documentKey{kind, key}]
 	return document, ok
 }
 
 // ListDocuments returns the documents of a kind from a gateway's view, sorted by key.
-func (c *Client) ListDocuments(kind string) []Document {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
+func (v *view) ListDocuments(kind string) []Document {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
 	var documents []Document
-	for _, document := range c.view.documents {
+	for _, document := range v.documents {
 		if document.Kind == kind {
 			documents = append(documents, document)
 		}

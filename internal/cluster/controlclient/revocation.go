@@ -65,10 +65,10 @@ func (c *Client) WaitForAccessCopies(ctx context.Context) error {
 	}
 }
 
-func (c *Client) getAccessRevision() (revision int64) {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	for _, document := range c.view.documents {
+func (v *view) getAccessRevision() (revision int64) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	for _, document := range v.documents {
 		if document.Kind == AccessCopyKind {
 			revision = max(revision, document.Revision)
 		}

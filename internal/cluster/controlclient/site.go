@@ -15,8 +15,8 @@ const SiteTimeZoneKind = "site_time_zone/1"
 var locations sync.Map
 
 // GetSiteLocation returns the time zone of site, or nil if it has none that this build knows.
-func (c *Client) GetSiteLocation(site string) *time.Location {
-	document, found := c.GetDocument(SiteTimeZoneKind, site)
+func (v *view) GetSiteLocation(site string) *time.Location {
+	document, found := v.GetDocument(SiteTimeZoneKind, site)
 	if !found {
 		return nil
 	}

@@ -28,13 +28,13 @@ type Subscription struct {
 }
 
 // Subscribe returns a subscription that is ready at once with the whole view as its first Changes.
-func (c *Client) Subscribe() *Subscription {
-	s := &Subscription{view: c.view, ready: make(chan struct{}, 1), cameraIDs: map[string]struct{}{}}
-	c.view.mutex.Lock()
-	defer c.view.mutex.Unlock()
-	c.view.subscriptions[s] = struct{}{}
+func (v *view) Subscribe() *Subscription {
+	s := &Subscription{view: v, ready: make(chan struct{}, 1), cameraIDs: map[string]struct{}{}}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.subscriptions[s] = struct{}{}
 	s.addChanges(Changes{
-		CameraIDs: slices.Collect(maps.Keys(c.view.cameras)), Nodes: true, Documents: true, Settings: true,
+		CameraIDs: slices.Collect(maps.Keys(v.cameras)), Nodes: true, Documents: true, Settings: true,
 	})
 	return s
 }
