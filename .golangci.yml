@@ -17,16 +17,13 @@ linters:
             - {pkg: github.com/faircam/faircam/internal/role, desc: roles import libraries and not the reverse}
         layers:
           files: ['**/internal/{base,cluster,media}/**', '!$test']
-          allow: [github.com/faircam/faircam/internal/videolog/segment$]
-          list-mode: lax
           deny:
             - {pkg: github.com/faircam/faircam/internal/videolog, desc: the logs import cluster and not the reverse}
             - {pkg: github.com/faircam/faircam/internal/eventlog, desc: the logs import cluster and not the reverse}
         segment:
-          files: ['**/internal/videolog/segment/**', '!$test']
+          files: ['**/internal/media/segment/**', '!$test']
           deny:
             - {pkg: github.com/faircam/faircam/internal/cluster, desc: the segment format is below cluster}
-            - {pkg: github.com/faircam/faircam/internal/videolog, desc: the segment format is below the log}
     forbidigo:
       forbid: [{pattern: '^synctest\.Test$', msg: 'use clocktest.Run, which does not crash the race detector'}]
   exclusions:

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // EventType selects the payload of an Event.

@@ -9,7 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // AccessCopyKind is the kind of the encrypted copies of users, tokens and revocations that record nodes keep for a

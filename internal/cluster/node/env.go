@@ -21,7 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // Env is a running node's environment. Its fields do not change after Open.

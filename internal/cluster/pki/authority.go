@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // KeyPair is a certificate with its private key, both in PEM.

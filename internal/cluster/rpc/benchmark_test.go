@@ -14,7 +14,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster/pki"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 const benchmarkSegmentSize = 500_000

@@ -10,7 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 	"github.com/faircam/faircam/internal/cluster/rpc"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // Environment is the argument of videolog's constructors.
