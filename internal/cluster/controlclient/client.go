@@ -82,7 +82,7 @@ func Connect(ctx context.Context, env controlenv.Environment, options Options) (
 	}
 	c := &Client{env: env, role: env.Role, options: options, view: newView()}
 	if c.role == cluster.RoleGateway {
-		c.view.packer = &cluster.EpochPacker{}
+		c.packer = &cluster.EpochPacker{}
 	}
 	c.prepared.token = newEpochToken(env.Role, options.StoresPlaintext)
 	ctx, c.abortConnect = context.WithCancelCause(ctx)
@@ -142,13 +142,13 @@ func (c *Client) SetCapacity(capacity cluster.Capacity) {
 
 func (c *Client) isRegistered() bool {
 	stored, _ := c.GetNode(c.env.Name)
-	return c.view.isWatched() && stored.DownSince == 0 && stored.HasRegistration(*c.registration.Load())
+	return c.isWatched() && stored.DownSince == 0 && stored.HasRegistration(*c.registration.Load())
 }
 
 // waitForView evaluates condition after each update of the view until it holds.
 func (c *Client) waitForView(ctx context.Context, condition func() bool) error {
 	for {
-		_, updated := c.view.getRevision()
+		_, updated := c.getRevision()
 		if condition() {
 			return nil
 		}

@@ -55,10 +55,10 @@ func TestConnectWithoutALeaderNeedsAPersistedView(t *testing.T) {
 
 func TestNodeOfATrialRestoreContactsNoFormerControlNode(t *testing.T) {
 	client := &Client{view: newView()}
-	client.view.nodes["former"] = cluster.Node{Role: cluster.RoleControl, Address: "former", DownSince: 1}
-	client.view.nodes["restored"] = cluster.Node{Role: cluster.RoleControl, Address: "restored"}
+	client.nodes["former"] = cluster.Node{Role: cluster.RoleControl, Address: "former", DownSince: 1}
+	client.nodes["restored"] = cluster.Node{Role: cluster.RoleControl, Address: "restored"}
 	require.Equal(t, []string{"former", "restored"}, client.listControlAddresses())
-	client.view.settings.MayBeTrialRestore = true
+	client.settings.MayBeTrialRestore = true
 	require.Equal(t, []string{"restored"}, client.listControlAddresses())
 }
 

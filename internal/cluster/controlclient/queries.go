@@ -86,9 +86,9 @@ func (c *Client) ListSubset(role cluster.Role) []cluster.Node {
 	if c.role != cluster.RoleCapture {
 		return nodes
 	}
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
-	names := slices.Concat(c.view.subset.RecordNodes, c.view.subset.DetectNodes)
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	names := slices.Concat(c.subset.RecordNodes, c.subset.DetectNodes)
 	return slices.DeleteFunc(nodes, func(node cluster.Node) bool { return !slices.Contains(names, node.Name) })
 }
 

@@ -122,12 +122,12 @@ func (c *Client) AcknowledgeLosses(ctx context.Context, detectedUntil clock.Time
 
 // GetControlSnapshot returns a consistent copy of a record node's view. Its cameras are read-only.
 func (c *Client) GetControlSnapshot() ControlSnapshot {
-	c.view.mutex.RLock()
-	defer c.view.mutex.RUnlock()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	snapshot := ControlSnapshot{
-		Revision: c.view.revision, Settings: c.view.settings, Cameras: slices.Collect(maps.Values(c.view.cameras)),
+		Revision: c.revision, Settings: c.settings, Cameras: slices.Collect(maps.Values(c.cameras)),
 	}
-	for _, document := range c.view.documents {
+	for _, document := range c.documents {
 		if document.Kind == AccessCopyKind {
 			snapshot.AccessCopies = append(snapshot.AccessCopies, document)
 		}

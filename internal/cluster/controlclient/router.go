@@ -108,7 +108,7 @@ func (c *Client) call(ctx context.Context, request Request) (Response, error) {
 		switch {
 		case err == nil && response.Err == nil:
 			markIDUsed()
-			c.view.addOtherNodes(response.Nodes)
+			c.addOtherNodes(response.Nodes)
 			// The watch itself uploads a view, so it cannot deliver that result until the call returns.
 			if request.StageDocuments != nil || request.Recover != nil && !request.Recover.FromBackup {
 				return response, nil

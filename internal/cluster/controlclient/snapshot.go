@@ -111,9 +111,9 @@ func (c *Client) persistView(ctx context.Context, savedRevision int64, savedOffs
 	defer ticker.Stop()
 	for {
 		isClosing := ctx.Err() != nil
-		revision, updated := c.view.getRevision()
+		revision, updated := c.getRevision()
 		offset := c.env.Clock.GetWallOffset()
-		if c.view.isWatched() && (revision != savedRevision || (offset-savedOffset).Abs() > offsetTolerance) {
+		if c.isWatched() && (revision != savedRevision || (offset-savedOffset).Abs() > offsetTolerance) {
 			start := time.Now()
 			delay := maxPersistInterval
 			if err := file.save(c.view, offset); err != nil {
@@ -144,7 +144,7 @@ func (c *Client) WriteBackup(ctx context.Context, output io.Writer) error {
 	if err := c.SyncView(ctx); err != nil {
 		return err
 	}
-	data, err := encodeSnapshot(snapshotFile{View: c.view.buildSnapshot()})
+	data, err := encodeSnapshot(snapshotFile{View: c.buildSnapshot()})
 	if err == nil {
 		_, err = output.Write(data)
 	}

@@ -60,7 +60,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 	return WatchStream.Receive(ctx, c.env.Client, address, WatchRequest{
 		Revision: *knownRevision, Generation: generation,
 		LeaderRevision: c.GetSettings().LeaderRevision, ViewGeneration: c.GetSettings().Generation,
-		ReferencedNodes: slices.Collect(maps.Keys(referenced)), ViewNodes: c.view.listNodeNames(),
+		ReferencedNodes: slices.Collect(maps.Keys(referenced)), ViewNodes: c.listNodeNames(),
 	},
 		func(update ViewUpdate) error {
 			if c.getGeneration().Number != generation.Number { // A follower of the former one may still serve.
@@ -73,7 +73,7 @@ func (c *Client) receiveUpdates(ctx context.Context, address string, knownRevisi
 				return errViewRecovered
 			}
 			internNames(update.Cameras)
-			c.view.packCameras(update.Cameras)
+			c.packCameras(update.Cameras)
 			cameras, documents = append(cameras, update.Cameras...), append(documents, update.Documents...)
 			if !update.More {
 				update.Cameras, update.Documents, cameras, documents = cameras, documents, nil, nil
@@ -163,7 +163,7 @@ func (c *Client) uploadView(ctx context.Context, lostAfter int64) error {
 		return nil
 	}
 	c.env.Logger.Warn("the control state is older than this node's view; uploading the view")
-	snapshot := c.view.buildSnapshot()
+	snapshot := c.buildSnapshot()
 	request := RecoverRequest{
 		LostAfter: lostAfter, Revision: snapshot.Revision, Generation: snapshot.Settings.Generation,
 		ParentGeneration: snapshot.Settings.ParentGeneration, ParentRevision: snapshot.Settings.ParentRevision,

@@ -15,7 +15,7 @@ const (
 	AssumedTimeError = segment.AssumedTimeError
 )
 
-// The types of media/segment.
+//nolint:revive // media/segment documents them.
 type (
 	Builder               = segment.Builder
 	Cipher                = segment.Cipher
