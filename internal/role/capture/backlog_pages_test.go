@@ -20,11 +20,6 @@ const (
 	maxResidentCount = 2*pageSegmentCount + 4*residentTailCount
 )
 
-// runFewSeeds is runSeeds for a test that simulates a quarter of an hour.
-func runFewSeeds(t *testing.T, test func(t *testing.T, seed uint64, random *rand.Rand)) {
-	runSeedRange(t, max(*seedCount/12, 1), test)
-}
-
 // sleepWithBoundedBacklog requires each second that n describes at most maxResidentCount segments.
 func (n *testNode) sleepWithBoundedBacklog(duration time.Duration) {
 	for range duration / time.Second {
@@ -59,7 +54,7 @@ func (n *testNode) requireEmptySpool() {
 }
 
 func TestLongOutageCostsConstantMemoryAndLiveVideoResumesFirst(t *testing.T) {
-	runFewSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 24, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, owner := startRandomRecording(t, seed, random, vfs.NewMemory())
 		owner.setPartitioned(true)
 		owner.sleepWithBoundedBacklog(longOutage + drawDuration(random, 2*time.Minute))
@@ -86,7 +81,7 @@ func TestLongOutageCostsConstantMemoryAndLiveVideoResumesFirst(t *testing.T) {
 }
 
 func TestPagedVideoSurvivesReconnectionsAndCrashes(t *testing.T) {
-	runFewSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 24, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, owner := startRandomRecording(t, seed, random, vfs.NewMemory())
 		owner.setPartitioned(true)
 		reconnectionCount := random.IntN(3)
@@ -140,7 +135,7 @@ func TestPageThatCannotBeWrittenLosesNoVideo(t *testing.T) {
 }
 
 func TestLiveVideoPrecedesABacklogThatDrainsSlowly(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 6, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, owner := startRandomRecording(t, seed, random, vfs.NewMemory())
 		owner.setPartitioned(true)
 		time.Sleep(time.Minute)

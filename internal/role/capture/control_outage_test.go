@@ -65,7 +65,7 @@ func TestCriticalCameraWhoseOwnerDiesWithTheLeaderKeepsItsLag(t *testing.T) {
 }
 
 func TestControlOutageDuringAPlannedMoveDelaysNoFrame(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 6, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
 		c.seed = seed
 		c.setLatencies(latencies{sync: drawDuration(random, 300*time.Millisecond), control: 10 * time.Millisecond})

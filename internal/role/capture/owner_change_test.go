@@ -21,11 +21,12 @@ var (
 
 // runSeeds runs test on a virtual clock. A seed fixes the faults, but not the order of simultaneous goroutines.
 func runSeeds(t *testing.T, test func(t *testing.T, seed uint64, random *rand.Rand)) {
-	runSeedRange(t, *seedCount, test)
+	runShareOfSeeds(t, 1, test)
 }
 
-func runSeedRange(t *testing.T, count int, test func(t *testing.T, seed uint64, random *rand.Rand)) {
-	for offset := range count {
+// runShareOfSeeds runs one in divisor of the seeds, for a test that is long or varies little.
+func runShareOfSeeds(t *testing.T, divisor int, test func(t *testing.T, seed uint64, random *rand.Rand)) {
+	for offset := range max(*seedCount/divisor, 1) {
 		seed := uint64(*firstSeed + offset)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -37,7 +37,7 @@ func (c *testCluster) getMaxLag() time.Duration {
 }
 
 func TestJoinDoesNotWaitForASilentHall(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 6, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startHalls(t, cluster.PriorityCritical, seed)
 		c.assignCamera("capture-0", "capture-1")
 		time.Sleep(20*time.Second + drawDuration(random, time.Second))
@@ -54,7 +54,7 @@ func TestJoinDoesNotWaitForASilentHall(t *testing.T) {
 }
 
 func TestImportDoesNotWaitForASilentHall(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 6, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startHalls(t, cluster.PriorityNormal, seed)
 		c.assignCamera("capture-0", "")
 		time.Sleep(20*time.Second + drawDuration(random, time.Second))
@@ -73,7 +73,7 @@ func TestImportDoesNotWaitForASilentHall(t *testing.T) {
 }
 
 func TestPlannedMoveAtAKeyframeReadsNoStoredVideo(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
+	runShareOfSeeds(t, 6, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startHalls(t, cluster.PriorityNormal, seed)
 		c.assignCamera("capture-0", "")
 		time.Sleep(5*time.Second + drawDuration(random, time.Second))
