@@ -14,13 +14,14 @@ const (
 
 // Segment describes about one second of acknowledged video.
 type Segment struct {
-	ID       string    `json:"id"`
-	Camera   string    `json:"camera"`
-	Start    time.Time `json:"start"`
-	End      time.Time `json:"end"`
-	Size     int64     `json:"size"`
-	CRC32C   uint32    `json:"crc32c" format:"int64"`
-	Machines []string  `json:"machines" doc:"The machines that are known to hold a copy."`
+	ID             string    `json:"id"`
+	Camera         string    `json:"camera"`
+	Start          time.Time `json:"start"`
+	End            time.Time `json:"end"`
+	Size           int64     `json:"size"`
+	CRC32C         uint32    `json:"crc32c" format:"int64"`
+	Machines       []string  `json:"machines" doc:"The machines that are known to hold a copy or its parity."`
+	ParityMachines []string  `json:"parity_machines,omitempty" doc:"Those of machines that hold only parity, from which the segment can be rebuilt."`
 	// TimeErrorMillis is segment.AssumedTimeError for a segment that has no stored time error.
 	TimeErrorMillis int64 `json:"time_error_ms" doc:"Each frame was captured at its stored time, or up to this many milliseconds earlier."`
 	Unverified      bool  `json:"unverified,omitempty" doc:"True if frames that these refer to may be missing, so that the pictures may be damaged."`

@@ -52,6 +52,8 @@ type Storage struct {
 	CapacityBytes  int64      `json:"capacity_bytes"`
 	OldestVideo    *time.Time `json:"oldest_video"`
 	HeldBytes      int64      `json:"held_bytes"`
+	CodedBytes     int64      `json:"coded_bytes,omitempty" doc:"Video with parity in place of its second copy. It survives any two machines."`
+	ParityBytes    int64      `json:"parity_bytes,omitempty" doc:"The parity of that video."`
 	ProtectedSince *time.Time `json:"protected_since,omitempty" doc:"Without a retention: older video is readable until its space is needed, but is not repaired and may have one copy."`
 	// RetentionSeconds is the configured retention. Zero keeps whatever the disks hold.
 	RetentionSeconds float64 `json:"retention_seconds"`
@@ -63,11 +65,11 @@ type Storage struct {
 	Repair                    Repair             `json:"repair"`
 }
 
-// Repair is the progress of restoring two copies.
+// Repair is the progress of restoring two copies, or parity.
 type Repair struct {
 	SingleCopyBytes   int64   `json:"single_copy_bytes"`
 	PendingBytes      int64   `json:"pending_bytes" doc:"Still to copy, including the data of decommissioning nodes."`
-	SingleDomainBytes int64   `json:"single_domain_bytes" doc:"Video whose two copies share a failure domain. It gets a third in another, as space allows."`
+	SingleDomainBytes int64   `json:"single_domain_bytes" doc:"Video whose two copies share a failure domain. It gets a third in another, as space allows. Also coded video that survives two machines and not every failure domain."`
 	CopiedBytes       int64   `json:"copied_bytes"`
 	BytesPerSecond    float64 `json:"bytes_per_second"`
 	RemainingSeconds  float64 `json:"remaining_seconds"`

@@ -94,19 +94,27 @@ func buildStatusRows(status api.Status) [][]any {
 				cameras.Analyzable, status.SamplingFPS, status.MaxFrameAgeMS),
 		},
 		{
-			"Storage", fmt.Sprintf("%s of %s, %s held", formatBytes(storage.UsedBytes), formatBytes(storage.CapacityBytes),
-				formatBytes(storage.HeldBytes)),
+			"Storage", fmt.Sprintf("%s of %s, %s held%s", formatBytes(storage.UsedBytes), formatBytes(storage.CapacityBytes),
+				formatBytes(storage.HeldBytes), describeParity(storage)),
 		},
 		{"Retention", retention}, {"Oldest video", storage.OldestVideo}, {"Repair", describeRepair(storage.Repair)},
 		{"Reserved", reservations},
 	}
 }
 
+func describeParity(storage api.Storage) string {
+	if storage.CodedBytes == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %s of video has %s of parity and survives two machines", formatBytes(storage.CodedBytes),
+		formatBytes(storage.ParityBytes))
+}
+
 func describeRepair(repair api.Repair) string {
 	if repair.PendingBytes == 0 && repair.SingleCopyBytes == 0 {
 		if repair.SingleDomainBytes > 0 {
 			return formatBytes(repair.SingleDomainBytes) +
-				" has both copies in one failure domain, and is spread as space allows"
+				" depends on one failure domain, and is spread as space allows"
 		}
 		return "nothing to copy"
 	}

@@ -200,6 +200,8 @@ type Epoch struct {
 	// Domains numbers the failure domain of each member, and the write quorum is then two domains. Without
 	// it, the write quorum is any two members.
 	Domains []byte `cbor:"10,keyasint,omitempty"`
+	// Parity is set for a coded epoch, whose second copies are replaced by parity. It needs FormatVersion3, and is read-only.
+	Parity *ParityGroup `cbor:"30,keyasint,omitempty"`
 }
 
 // IsFinal reports whether the epoch has a seal that cannot change.

@@ -27,6 +27,8 @@ type RetentionChange struct {
 	// ClusterExpiryTime is Settings.ExpiryTime when the camera returned to the cluster's retention. It can be from a shorter
 	// retention that the camera never had, so only a later one applies.
 	ClusterExpiryTime clock.Time `cbor:"4,keyasint,omitempty"`
+	// IsPending keeps the camera's expiry time at ExpiryTime, until no other video depends on the camera's through parity.
+	IsPending bool `cbor:"5,keyasint,omitempty"`
 }
 
 // GetOwnExpiryTime returns the expiry time of the cameras with ownRetention, which is zero for the cluster's retention.
@@ -48,6 +50,9 @@ func (s Settings) ResolveCamera(camera *Camera) Settings {
 	if own := camera.Spec.Retention; own != 0 {
 		s.Retention, s.ExpiryTime, s.LostExpiryTime, s.BudgetExpiryTime = own, s.GetOwnExpiryTime(own), 0, 0
 	} else if s.ExpiryTime <= camera.RetentionChange.ClusterExpiryTime {
+		s.ExpiryTime = 0
+	}
+	if camera.RetentionChange.IsPending {
 		s.ExpiryTime = 0
 	}
 	s.ExpiryTime = max(s.ExpiryTime, camera.RetentionChange.ExpiryTime)

@@ -15,5 +15,6 @@ func (e *Epoch) isEqual(other *Epoch) bool {
 		e.OpenedAt == other.OpenedAt && e.Import == other.Import && e.Outdated == other.Outdated &&
 		(e.Seal == other.Seal || e.Seal != nil && other.Seal != nil && *e.Seal == *other.Seal) &&
 		e.RequestID == other.RequestID && e.IsPlanned == other.IsPlanned && slices.Equal(e.Domains, other.Domains) &&
+		(e.Parity == other.Parity || e.Parity != nil && other.Parity != nil && *e.Parity == *other.Parity) &&
 		e.Format == other.Format && e.MoveReason == other.MoveReason
 }

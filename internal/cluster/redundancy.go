@@ -10,7 +10,7 @@ type Redundancy struct {
 	DataCount, ParityCount int
 }
 
-// GetRedundancy returns that of all video: a second whole copy.
+// GetRedundancy returns that of new video, and of all video outside the stripes of coded epochs: a second whole copy.
 func GetRedundancy() Redundancy { return Redundancy{DataCount: 1, ParityCount: WriteCopyCount - 1} }
 
 // GetSpaceFactor returns the bytes on disks for each byte of video.

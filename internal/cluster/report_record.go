@@ -71,6 +71,8 @@ type RepairReport struct {
 	LossAnnouncedAt clock.Time `cbor:"LossAnnouncedAt,omitempty"`
 	// TimeLeft is zero when nothing is pending or nothing is being copied.
 	TimeLeft time.Duration `cbor:"TimeLeft"`
+	// Parity is nil on a node without coded epochs.
+	Parity *ParityReport `cbor:"Parity,omitempty"`
 }
 
 // RepairTarget is an available record node that can take copies.

@@ -98,7 +98,7 @@ func startClusterWith(t testing.TB, recordCount int,
 	}
 	for range recordCount {
 		record := &recordNode{env: c.addNode(cluster.RoleRecord)}
-		replica := videolog.NewReplica(record.env.GetVideoEnvironment(), &captureNode{testCluster: c}, record)
+		replica := videolog.NewReplica(record.env.GetVideoEnvironment(), &captureNode{testCluster: c}, record, nil)
 		go replica.Run(t.Context())
 		<-replica.Ready()
 		c.records = append(c.records, record)

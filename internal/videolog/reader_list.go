@@ -20,6 +20,7 @@ var keyframeSearchWindows = []time.Duration{4 * time.Second, time.Minute, 10 * t
 
 var listingTimeouts = map[protocol.Progress]time.Duration{
 	protocol.MissingSegments:  requiredAnswerTimeout,
+	protocol.MissingCopies:    optionalAnswerTimeout,
 	protocol.MissingLocations: usefulAnswerTimeout,
 	protocol.MissingExpired:   optionalAnswerTimeout,
 	protocol.Complete:         0,
@@ -94,7 +95,8 @@ func (r *Reader) listPage(ctx context.Context, camera string, interval clock.Int
 	for index := range list.Segments {
 		info := &list.Segments[index]
 		slices.Sort(info.Nodes)
-		for _, name := range info.Nodes {
+		slices.Sort(info.ParityNodes)
+		for _, name := range append(slices.Clip(info.Nodes), info.ParityNodes...) {
 			info.Machines = append(info.Machines, protocol.GetMachine(r.control, name))
 		}
 	}

@@ -134,6 +134,10 @@ func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol
 		}
 		return listingTimeouts[listing.GetProgress()]
 	})
+	if listing.NeedsDecodedList() {
+		request.Mode = protocol.ReadDecoded
+		return r.listEpoch(ctx, e, request)
+	}
 	return listing
 }
 

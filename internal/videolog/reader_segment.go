@@ -159,11 +159,12 @@ func (r *Reader) isDown(name string) bool {
 }
 
 // readFromNodes asks nodes in turn until one returns a valid copy. It moves on when a node fails,
-// lacks the segment or exceeds readHedgeDelay. It waits only minRequiredAnswerTimeout for nodes that are down.
+// lacks the segment or exceeds readHedgeDelay. It waits only minRequiredAnswerTimeout for nodes that are down. A node
+// that can decode the segment is asked again for that, after the others that answer.
 func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cluster.EpochFormat,
 	nodes []string, hedgeBudget *rate.Limiter) (segment.Segment, error) {
 	request := protocol.NewReadRequest(id)
-	answers := make(chan answer, len(nodes))
+	answers, modes := make(chan answer, 2*len(nodes)), make([]protocol.ReadMode, len(nodes))
 	var lastDeletion protocol.LastDeletion
 	failure, pending := ErrDataLost, slices.Clone(nodes)
 	askedCount, answerCount, silentCount, askedAt := 0, 0, 0, time.Now()
@@ -175,6 +176,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 	askNextNode := func() {
 		if askedCount < len(nodes) {
 			name := nodes[askedCount]
+			request.Mode = modes[askedCount]
 			r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
 			askedCount, askedAt = askedCount+1, time.Now()
 		}
@@ -193,6 +195,14 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 			}
 			received.Segment.Body.Release()
 			lastDeletion = lastDeletion.Merge(received.LastDeletion)
+			if len(received.CodedRuns) > 0 && len(nodes) < cap(answers) {
+				position := askedCount
+				for position < len(nodes) && !r.isDown(nodes[position]) && r.client.GetSilence(nodes[position], protocol.KindRead) < readHedgeDelay {
+					position++
+				}
+				nodes, modes = slices.Insert(nodes, position, received.node), slices.Insert(modes, position, protocol.ReadDecoded)
+pending = append(pending, received.node)
+			}
 			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
 				silentCount++
 			}

@@ -31,12 +31,12 @@ type Replica struct {
 	ready   chan struct{}
 }
 
-// NewReplica starts serving store, which must have recovered its index.
-func NewReplica(env videoenv.Environment, control Control, store Store) *Replica {
+// NewReplica starts serving store, which must have recovered its index. coded may be nil.
+func NewReplica(env videoenv.Environment, control Control, store Store, coded protocol.CodedStore) *Replica {
 	startedAt, client := time.Now(), transport.NewClient(env.Client, control)
 	r := &Replica{env: env, control: control, client: client, ready: make(chan struct{}),
 		core: protocol.NewReplica(protocol.ReplicaConfig{
-			Store: store, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1, Call: client.Call,
+			Store: store, Coded: coded, Cipher: env.Cipher, Incarnation: rand.Uint64() | 1, Call: client.Call,
 			GetUptime: func() time.Duration { return time.Since(startedAt) }, GetCamera: control.GetCamera,
 		})}
 	transport.Serve(env.Server, r.handleRequest)

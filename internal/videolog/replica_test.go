@@ -24,7 +24,7 @@ func TestRestartedReplicaRefusesEpochWithSuccessorOnOtherNodes(t *testing.T) {
 	runCluster(t, 0, func(t *testing.T, c *testCluster) {
 		c.cameras[cameraID] = cluster.Camera{ID: cameraID, Epochs: []cluster.Epoch{{Number: 1}, {Number: 2}}}
 		env := c.addNode(cluster.RoleRecord)
-		replica := videolog.NewReplica(env.GetVideoEnvironment(), partialView{&captureNode{testCluster: c}}, &recordNode{})
+		replica := videolog.NewReplica(env.GetVideoEnvironment(), partialView{&captureNode{testCluster: c}}, &recordNode{}, nil)
 		go replica.Run(t.Context())
 		<-replica.Ready()
 

@@ -24,18 +24,25 @@ func computePlan(t *testing.T, arguments string) Result {
 	return result
 }
 
-// The bounds use only the documented rules: two copies, a quota of 90%, and 95% of that without the largest rack.
-func TestRecordMachinesHoldTwoCopiesWithoutTheLargestRack(t *testing.T) {
+// The bounds use only the documented rules: two shards in each remaining rack, a margin of 2.5%, a quota of 90%, and 95%
+// of that without the largest rack.
+func TestRecordMachinesHoldVideoAndParityWithoutTheLargestRack(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 4 {
-		counts, days, racks := [2]int{500 + random.IntN(6000), 1 + random.IntN(500)}, 7+random.IntN(24), 4+random.IntN(10)
+		counts, days, racks := [2]int{3000 + random.IntN(6000), 50 + random.IntN(500)}, 7+random.IntN(24), 4+random.IntN(10)
 		arguments := fmt.Sprintf("--cameras %d,%d --retention %dd,90d --racks %d", counts[0], counts[1], days, racks)
 		machines := computePlan(t, arguments).RecordMachines
-		neededBytes := 2 * 500e3 * (24 * time.Hour).Seconds() * float64(counts[0]*days+counts[1]*90)
+		factor := 1.025 + 2/float64(min(10, 2*(racks-1)-2))
+		neededBytes := factor * 500e3 * (24 * time.Hour).Seconds() * float64(counts[0]*days+counts[1]*90)
 		getUsableBytes := func(count int) float64 { return float64(count-(count+racks-1)/racks) * 12 * 7.6e12 * 0.9 * 0.95 }
 		require.GreaterOrEqual(t, getUsableBytes(machines), neededBytes, arguments)
 		require.Less(t, getUsableBytes(machines-1), 1.02*neededBytes, arguments)
 	}
+}
+
+func TestParityCutsTheMetroTo65MachinesUnlessItHasThreeRacks(t *testing.T) {
+	require.Equal(t, 65, computePlan(t, "--cameras 6000 --retention 14d --racks 12").RecordMachines)
+	require.Equal(t, 144, computePlan(t, "--cameras 6000 --retention 14d --racks 3").RecordMachines, "two racks need two copies")
 }
 
 func TestSmallPlanSurvivesAFailure(t *testing.T) {

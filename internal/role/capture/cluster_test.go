@@ -82,7 +82,7 @@ func (c *testCluster) startReplica(name string) {
 	c.replicaControls = append(c.replicaControls, control)
 	store := &testStore{cluster: c}
 	c.stores = append(c.stores, store)
-	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(), control, store)
+	replica := videolog.NewReplica(c.network.NewEnv(c.t, name, cluster.RoleRecord).GetVideoEnvironment(), control, store, nil)
 	go replica.Run(c.t.Context())
 	<-replica.Ready()
 }

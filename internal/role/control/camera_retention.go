@@ -64,6 +64,9 @@ func (r *retentionPolicy) recordRetentionChange(camera *cluster.Camera) {
 	if len(stored.Epochs) == 0 {
 		return
 	}
+	if camera.RetentionChange.IsPending = stored.HasCodedEpoch(); camera.RetentionChange.IsPending {
+		r.pendingChangeCount++
+	}
 	camera.RetentionChange.ClusterExpiryTime = r.store.header.Settings.ExpiryTime
 	former := r.store.header.Settings.ResolveCamera(stored)
 	// Record nodes still keep what the byte budget has expired, and would delete it under any retention.

@@ -43,7 +43,7 @@ func (e *epochService) appendEpoch(caller string, request *controlclient.OpenEpo
 	if err != nil {
 		return 0, err
 	}
-	nodeset := e.nodesets.chooseNodeset(&camera, caller)
+	nodeset, parity := e.nodesets.chooseMembers(&camera, caller, request.Import)
 	if len(nodeset) < cluster.WriteCopyCount {
 		return 0, controlclient.ErrRefused.WithMessage("camera %q needs record nodes on %d machines and the cluster has %d",
 			camera.ID, cluster.WriteCopyCount, len(nodeset))
@@ -58,7 +58,7 @@ func (e *epochService) appendEpoch(caller string, request *controlclient.OpenEpo
 	camera.LastEpoch = max(camera.LastEpoch, e.recovery.epochFloor) + 1
 	camera.Epochs = slices.Concat(camera.Epochs, []cluster.Epoch{{
 		Number: camera.LastEpoch, Owner: caller, Nodeset: nodeset, OpenedAt: e.clock.Now(), Import: request.Import,
-		RequestID: request.RequestID, Domains: domains, Format: request.Format,
+		RequestID: request.RequestID, Domains: domains, Format: request.Format, Parity: parity,
 		IsPlanned: !request.Import && e.isWriterHealthy(&camera), MoveReason: e.findMoveReason(&camera, request.Import),
 	}})
 	for index := range camera.Epochs {
@@ -90,6 +90,11 @@ func (e *epochService) extendNodeset(request *controlclient.NodesetRequest) *con
 	if node := e.store.nodes[request.Member]; node.Role != cluster.RoleRecord || !node.IsAvailable() ||
 		node.Capacity.IsWitness {
 		return controlclient.ErrConflict.WithMessage("member %q is not an available record node", request.Member)
+	}
+	// A stripe can need a new member while the epoch's own are healthy.
+	if _, epoch, err := e.store.copyEpoch(request.Camera, request.Epoch); err == nil && epoch.Parity != nil && epoch.Seal == nil &&
+		!epoch.Outdated {
+		e.nodesets.markOutdated(request.Camera, request.Epoch)
 	}
 	return e.replaceNodeset(request, func(epoch *cluster.Epoch) []string {
 		if slices.Contains(epoch.Nodeset, request.Member) {

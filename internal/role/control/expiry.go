@@ -42,6 +42,11 @@ type retentionPolicy struct {
 	config        Config
 	auditSchedule *auditSchedule
 	space         *spaceEstimator
+
+	// pendingChangeCount is the number of cameras with RetentionChange.IsPending, or more.
+	pendingChangeCount int
+	// limitedSince is when findExpiryLimits began to delay an expiry time, or zero.
+	limitedSince clock.Time
 }
 
 func getRevisionTime(revision int64) clock.Time {
@@ -144,12 +149,14 @@ func (r *retentionPolicy) advanceExpiry(now clock.Time) {
 	if shortestRetention != 0 {
 		interval = min(interval, placement.ComputeExpiryInterval(shortestRetention))
 	}
-	if now.Sub(state.CommittedAt) < interval {
+	next := *settings
+	next.ExpiryTime, next.OwnExpiries = expiryTime, ownExpiries
+	if !r.restrictExpiries(&next, now.Sub(state.CommittedAt) >= interval) {
 		return
 	}
 	r.store.markChanged(headerKey)
-	settings.ExpiryTime, state.CommittedAt, state.DiskSpaceLimit = expiryTime, now, r.space.computeDiskSpaceLimit()
-	settings.OwnExpiries = ownExpiries
+	settings.ExpiryTime, state.CommittedAt, state.DiskSpaceLimit = next.ExpiryTime, now, r.space.computeDiskSpaceLimit()
+	settings.OwnExpiries = next.OwnExpiries
 	// The step of a new state precedes every event of a new cluster.
 	unconfirmed := sumClockSteps(state.ClockSteps, getCreationTime(state.ClockSteps))
 	settings.ConfirmedTime = max(settings.ConfirmedTime, now.Add(-unconfirmed))

@@ -42,7 +42,7 @@ func sumReasonBytes(holds []cluster.Hold) (sum int) {
 	return sum
 }
 
-// estimateHeldBytes returns the size of both copies of a camera's held intervals at its declared bitrate. It omits
+// estimateHeldBytes returns the size of all copies of a camera's held intervals at its declared bitrate. It omits
 // the time in which the camera was not admitted and the video that was deleted before it was held.
 func estimateHeldBytes(camera *cluster.Camera) float64 {
 	var seconds float64
@@ -50,6 +50,10 @@ func estimateHeldBytes(camera *cluster.Camera) float64 {
 		end := min(interval.End, cmp.Or(camera.RemovedAt, clock.MaxTime))
 		seconds += max(end.Sub(max(interval.Start, camera.AdmittedAt)), 0).Seconds()
 	}
-	return cluster.WriteCopyCount * seconds *
+	copyCount := float64(cluster.WriteCopyCount)
+	if seconds > 0 && camera.HasCodedEpoch() {
+		copyCount = cluster.HeldCopyCount
+	}
+	return copyCount * seconds *
 		placement.GetDemand(&camera.Spec).GetStoredBytesPerSecond(placement.DefaultSegmentDuration)
 }

@@ -93,7 +93,7 @@ func (h *holdService) admitHold(cameraID string, addedBytes float64) *controlcli
 	if limit.Amount == 0 || addedBytes <= freeBytes {
 		return nil
 	}
-	err := controlclient.ErrRefused.WithMessage("the hold of camera %q is refused: %s is exhausted: its two copies need "+
+	err := controlclient.ErrRefused.WithMessage("the hold of camera %q is refused: %s is exhausted: its copies need "+
 		"%s at the camera's bitrate_mbps, and recording and other holds leave %s; hold a shorter interval, export the "+
 		"video, release holds or add record machines", cameraID, limit.Name, humanize.Bytes(uint64(addedBytes)),
 		humanize.Bytes(uint64(freeBytes)))

@@ -55,3 +55,8 @@ func (l *layout) getRecordSubset(writer string) []placement.Member {
 	}
 	return l.recordSubsets[writer]
 }
+
+// getRawRates returns the rates at which demand fills disks, with its second copies or parity.
+func (l *layout) getRawRates(demand placement.Demand, clusterRetention time.Duration) placement.StoredRates {
+	return l.GetReservedCode().ScaleRates(demand.GetStoredRates(l.GetSegmentDuration()), demand, clusterRetention)
+}

@@ -59,12 +59,12 @@ func (p *nodesetPolicy) markOutdatedNodesets() {
 			pendingCount++
 		case p.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && isOneDomainAllowed,
 			markedCount < maxRenewals && (p.hasBetterNodeset(camera, &epoch, usable, best, &remainingProposals) ||
-				canSpan && p.needsSpanningEpoch(&epoch)):
+				canSpan && p.needsSpanningEpoch(&epoch) || isStable && p.needsOtherCode(camera, &epoch, &remainingProposals)):
 			p.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}
 	}
-	if markedCount == 0 && pendingCount < maxRenewals && isStable {
+	if markedCount == 0 && pendingCount < maxRenewals && isStable && (pendingCount > 0 || !p.rebalanceGroups()) {
 		p.rebalanceNodesets()
 	}
 }
@@ -181,7 +181,12 @@ func (p *nodesetPolicy) rebalanceNodesets() {
 			continue
 		}
 		proposalCount++
-		if imbalance.ApplyIfReduced(&camera.Spec, epoch.Nodeset, p.chooseNodeset(camera, epoch.Owner)) {
+		current := epoch.Nodeset
+		proposed, parity := p.chooseMembers(camera, epoch.Owner, false)
+		if epoch.Parity != nil && parity != nil { // The encoder keeps little of the video.
+			current, proposed = []string{current[0], ""}, []string{proposed[0], ""}
+		}
+		if imbalance.ApplyIfReduced(&camera.Spec, current, proposed) {
 			p.markOutdated(camera.ID, epoch.Number)
 			markedCount++
 		}
@@ -203,6 +208,20 @@ func (p *nodesetPolicy) isSettled(camera *cluster.Camera) bool {
 }
 
 func (p *nodesetPolicy) chooseNodeset(camera *cluster.Camera, writer string) []string {
+	nodeset, _ := p.chooseMembers(camera, writer, false)
+	return nodeset
+}
+
+// chooseMembers returns the Nodeset and the Parity of a new epoch.
+func (p *nodesetPolicy) chooseMembers(camera *cluster.Camera, writer string, isImport bool) ([]string, *cluster.ParityGroup) {
 	subset := p.omitFailingNodes(p.store.getLayout().getRecordSubset(writer))
-	return p.store.load.ChooseNodeset(camera, writer, p.preferOldestVideo(subset), p.config.NodesetSize)
+	if !isImport && p.getParityWindow(camera) != 0 {
+		if nodeset, parity := p.store.load.ChooseCodedNodeset(placement.CodedRequest{
+			Topology: p.store.getLayout().Topology, Camera: camera, Writer: writer, Subset: subset, Failing: p.monitor.listFailingRecordNodes(),
+			ClusterRetention: p.store.header.Settings.Retention, NodesetSize: p.config.NodesetSize,
+		}); parity != nil {
+			return nodeset, parity
+		}
+	}
+	return p.store.load.ChooseNodeset(camera, writer, p.preferOldestVideo(subset), p.config.NodesetSize), nil
 }

@@ -48,7 +48,7 @@ type spaceNeed struct {
 }
 
 // computeReservedBytes returns the part of each record node's available space that admitted recording will need. All
-// nodes together take two copies of new video. A failure domain takes at most one, so the nodes outside it take the other.
+// nodes together take new video and its redundancy. It survives any failure domain, so the nodes outside one take a copy's worth.
 // Each node takes its share by capacity, since a nodeset may have no other member in its domain.
 func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[string]int64 {
 	// A cluster that is overcommitted without a failure evicts whatever repair does, so it keeps a shorter retention.
@@ -57,7 +57,10 @@ func (e *spaceEstimator) computeReservedBytes(retention time.Duration) map[strin
 	if cameraBytes > limit.MachineAmount {
 		retentionScale = limit.MachineAmount / cameraBytes
 	}
-	spaceFactor := cluster.GetRedundancy().GetSpaceFactor()
+	spaceFactor, layout := cluster.GetRedundancy().GetSpaceFactor(), e.store.getLayout()
+	if copyBytes := e.store.load.Total.GetStoredRates(layout.GetSegmentDuration()).ComputeStoredBytes(retention); copyBytes > 0 {
+		spaceFactor = layout.getRawRates(e.store.load.Total, retention).ComputeStoredBytes(retention) / copyBytes
+	}
 	need := spaceNeed{
 		retention: retention, rates: e.measureRates(), retentionScale: retentionScale,
 		// Holds may exceed the limit by holdAllowance, which must not take the space of the machine in reserve.

@@ -13,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/retention"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -47,7 +48,7 @@ func (n *storingNode) openStore() {
 	var err error
 	n.store, err = volume.Open(volume.Options{Directories: []string{"/disk"}, QuotaBytes: 20 << 20, FS: n.disk, Now: n.clock.Now})
 	require.NoError(n.t, err)
-	n.follower, err = retention.NewFollower(n.store)
+	n.follower, err = retention.NewFollower("record", n.store, coded.NewIndex(n.store))
 	require.NoError(n.t, err)
 	n.updateView()
 }

@@ -155,11 +155,11 @@ func (r *retentionPolicy) addRetentionStatus(status *statusBuilder) {
 	result := &status.Retention
 	result.Requested, result.IsFrozen = state.Requested, state.IsFrozen
 	result.ShortageBytes = int64(max(r.space.estimateShortage(settings.Retention), 0))
-	if demand := r.store.load.Total; len(demand.OwnRetentions) > 0 {
-		segmentDuration, spaceFactor := r.store.getLayout().GetSegmentDuration(), cluster.GetRedundancy().GetSpaceFactor()
-		result.OwnRetentionBytes = spaceFactor * demand.ComputeStoredBytes(0, segmentDuration)
-		result.ClusterRetentionBytesPerSecond = spaceFactor * demand.GetStoredRates(segmentDuration)[0]
+	if demand, layout := r.store.load.Total, r.store.getLayout(); len(demand.OwnRetentions) > 0 || layout.GetReservedCode().ColumnCount > 0 {
+		rates := layout.getRawRates(demand, settings.Retention)
+		result.OwnRetentionBytes, result.ClusterRetentionBytesPerSecond = rates.ComputeStoredBytes(0), rates[0]
 	}
+	r.addExpiryLimitWarning(status)
 	result.PendingClockStep = r.monitor.getPendingClockStep()
 	oldestVideo := now
 	for index := range status.Nodes {

@@ -19,6 +19,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/retention"
 	"github.com/faircam/faircam/internal/role/record/volume"
 )
@@ -95,7 +96,7 @@ func (n *simulatedNode) start() {
 		},
 	})
 	require.NoError(n.t, err)
-	n.follower, err = retention.NewFollower(n.store)
+	n.follower, err = retention.NewFollower(n.name, n.store, coded.NewIndex(n.store))
 	require.NoError(n.t, err)
 	n.incarnation++
 }

@@ -17,7 +17,8 @@ import (
 // the disks also hold third copies and what cameras have sent above those rates.
 type spaceProjection struct {
 	getStoredDuration func(ownRetention time.Duration) time.Duration
-	segmentDuration   time.Duration
+	// getRates returns the rates at which a demand and its redundancy fill disks.
+	getRates func(placement.Demand) placement.StoredRates
 	// remainingBytes has, by cluster.CameraSpec.Retention, what is stored now and after each equal step of its stored
 	// duration.
 	remainingBytes map[time.Duration]*[expiryStepCount + 1]float64
@@ -37,11 +38,15 @@ const maxBucketSteps = 2
 // capacity already leaves out the volume that is partly expired.
 func (e *spaceEstimator) projectSpace(usage []usageBucket, clusterRetention time.Duration,
 	retentionScale float64) spaceProjection {
+	layout := e.store.getLayout()
 	projection := spaceProjection{
 		getStoredDuration: func(ownRetention time.Duration) time.Duration {
 			return placement.ComputeStoredDuration(time.Duration(retentionScale * float64(cmp.Or(ownRetention, clusterRetention))))
 		},
-		segmentDuration: e.store.getLayout().GetSegmentDuration(), remainingBytes: map[time.Duration]*[expiryStepCount + 1]float64{},
+		getRates: func(demand placement.Demand) placement.StoredRates {
+			return layout.getRawRates(demand, clusterRetention)
+		},
+		remainingBytes: map[time.Duration]*[expiryStepCount + 1]float64{},
 	}
 	now := e.clock.Now()
 	for _, bucket := range usage {
@@ -72,7 +77,7 @@ func (p *spaceProjection) computePeakBytes(demand placement.Demand) float64 {
 	if p.remainingBytes == nil {
 		return 0
 	}
-	return p.computePeakBytesAtRates(demand.GetStoredRates(p.segmentDuration), cluster.GetRedundancy().GetSpaceFactor())
+	return p.computePeakBytesAtRates(p.getRates(demand), 1)
 }
 
 // computePeakBytesAtRates adds the peaks of the retentions, which is an upper bound if they come at different times.

@@ -64,7 +64,9 @@ func (s *timelineService) listSegments(call *request, input *cameraListInput) (*
 		page.NextCursor = encodeCursor(call, next)
 	}
 	return replyWithPage(page, func(info videolog.SegmentInfo) api.Segment {
-		return convertSegment(info.Header, info.Machines)
+		converted := convertSegment(info.Header, info.Machines)
+		converted.ParityMachines = info.Machines[len(info.Machines)-len(info.ParityNodes):]
+		return converted
 	})
 }
 

@@ -33,7 +33,9 @@ type testCluster struct {
 func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCount int, meanMbps float64,
 	recordArgs ...string) *testCluster {
 	options.EnableFaultInjection = true
-	options.Nodes = launcher.NodeCounts{Control: 1, Capture: 2, Record: recordCount, Detect: 1, Gateway: 1}.BuildSpecs()
+	if options.Nodes == nil {
+		options.Nodes = launcher.NodeCounts{Control: 1, Capture: 2, Record: recordCount, Detect: 1, Gateway: 1}.BuildSpecs()
+	}
 	for index, spec := range options.Nodes {
 		if spec.Role == cluster.RoleRecord {
 			options.Nodes[index].Args = append([]string{"--repair-delay=1s", "--disk-bandwidth=1GB"}, recordArgs...)

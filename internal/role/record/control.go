@@ -73,6 +73,7 @@ func (r *role) followRetention(ctx context.Context, control *controlclient.Clien
 	subscription := control.Subscribe()
 	defer subscription.Close()
 	var retry <-chan time.Time
+	var lifetimeRevisions int64
 	for {
 		select {
 		case <-subscription.Ready():
@@ -90,6 +91,10 @@ func (r *role) followRetention(ctx context.Context, control *controlclient.Clien
 		if err := r.follower.Update(ctx, control); err != nil && ctx.Err() == nil {
 			r.env.Logger.Warn("the expiry time stays as it is until control answers", "error", err)
 			retry = time.After(capacityCheckInterval)
+		}
+		if next := r.follower.SumLifetimeRevisions(); next != lifetimeRevisions {
+			lifetimeRevisions = next
+			r.repairer.Load().RequestRound()
 		}
 		concurrency.Sleep(ctx, min(time.Since(start)*recordDutyDivisor, capacityCheckInterval))
 	}

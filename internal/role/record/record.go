@@ -21,6 +21,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	eventstore "github.com/faircam/faircam/internal/eventlog/store"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/repair"
 	"github.com/faircam/faircam/internal/role/record/retention"
 	"github.com/faircam/faircam/internal/role/record/volume"
@@ -36,10 +37,11 @@ const maxSnapshotBytes = 4 << 30
 
 // role is a running record node.
 type role struct {
-	env    *node.Env
-	config Config
-	faulty *vfs.Faulty // nil without fault injection
-	store  *volume.Store
+	env     *node.Env
+	config  Config
+	faulty  *vfs.Faulty // nil without fault injection
+	store   *volume.Store
+	stripes *coded.Index
 	// bytesPerSecond is the disk bandwidth offered to admission.
 	bytesPerSecond float64
 	unprovenDevice string // see cluster.Capacity
@@ -61,8 +63,12 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 		return err
 	}
 	defer r.closeWithTimeout("volume store", r.store)
-	var err error
-	if r.follower, err = retention.NewFollower(r.store); err != nil {
+	r.stripes = coded.NewIndex(r.store)
+	_, err := r.stripes.Refresh(ctx)
+	if err != nil {
+		env.Logger.Warn("reading parity rows failed; each repair round tries again", "error", err)
+	}
+	if r.follower, err = retention.NewFollower(env.Config.Name, r.store, r.stripes); err != nil {
 		return err
 	}
 	controlclient.ListInventoriesMethod.Handle(env.Server, rpc.FromControl, r.listInventories)
@@ -106,9 +112,11 @@ func (r *role) serve(ctx context.Context, control *controlclient.Client) error {
 	defer r.closeWithTimeout("event store", events)
 	r.startActivityStore(ctx, eventControl{control, r.follower})
 	viewcheck.Serve(r.env.Server, control, nil)
-	replica := videolog.NewReplica(r.env.GetVideoEnvironment(), control, r.store)
+	decoder := coded.NewDecoder(r.stripes, r.env.Config.Name, r.env.Client, control)
+	defer decoder.Close()
+	replica := videolog.NewReplica(r.env.GetVideoEnvironment(), control, r.store, decoder)
 	repairer := repair.New(r.env.Server, repair.Config{
-		Name: r.env.Config.Name, Control: control, Store: r.store, Client: r.env.Client, Cipher: r.env.Cipher,
+		Name: r.env.Config.Name, Control: control, Store: r.store, Stripes: decoder, Client: r.env.Client, Cipher: r.env.Cipher,
 		GetTime: r.env.Clock.Now, Logger: r.env.Logger, DownTimeout: r.config.RepairDelay,
 		GetAnnouncedWatermark: replica.GetAnnouncedWatermark,
 		BytesPerSecond: cmp.Or(float64(r.config.RepairRate),

@@ -22,8 +22,9 @@ type MissingRange struct {
 // SegmentInfo is a listed segment with the locations of its copies.
 type SegmentInfo struct {
 	segment.Header
-	Nodes    []string
-	Machines []string
+	// Nodes have a whole copy, and ParityNodes can decode the segment. Machines has those of both.
+	Nodes, ParityNodes []string
+	Machines           []string
 }
 
 // Listing merges the answers of an epoch's members to one KindList request. Every sequence up to
@@ -38,6 +39,7 @@ type Listing struct {
 	bound        Watermark
 	pendingCount int
 	runs         []segment.Run
+	codedRuns    []nodeRuns
 	segments     []SegmentInfo
 	lastDeletion LastDeletion
 	refusal      string // of the first member that answered with an error
@@ -62,6 +64,7 @@ func (l *Listing) AddResponse(node string, response Response) {
 	l.lastDeletion = l.lastDeletion.Merge(response.LastDeletion)
 	l.addRuns(response.PackedRuns)
 	l.addHeaders(node, response.Headers)
+	l.addCodedResponse(node, response)
 }
 
 func (l *Listing) addRuns(runs []segment.Run) {
@@ -80,6 +83,7 @@ func (l *Listing) addRuns(runs []segment.Run) {
 	l.runs = segment.MergeRuns(l.runs)
 }
 
+// addHeaders takes an empty node for headers without a copy.
 func (l *Listing) addHeaders(node string, headers []segment.Header) {
 	knownCount := len(l.segments)
 	for _, header := range headers {
@@ -87,10 +91,12 @@ func (l *Listing) addHeaders(node string, headers []segment.Header) {
 			func(info SegmentInfo, sequence uint64) int {
 				return cmp.Compare(info.Sequence, sequence)
 			})
-		if found {
+		if !found && header.Sequence <= l.bound.Sequence {
+			index, found = len(l.segments), true
+			l.segments = append(l.segments, SegmentInfo{Header: header, Nodes: make([]string, 0, cluster.WriteCopyCount)})
+		}
+		if found && node != "" {
 			l.segments[index].Nodes = append(l.segments[index].Nodes, node)
-		} else if header.Sequence <= l.bound.Sequence {
-			l.segments = append(l.segments, SegmentInfo{Header: header, Nodes: append(make([]string, 0, cluster.WriteCopyCount), node)})
 		}
 	}
 	slices.SortFunc(l.segments, func(a, b SegmentInfo) int { return cmp.Compare(a.Sequence, b.Sequence) })
@@ -105,6 +111,8 @@ type Progress int
 const (
 	// MissingSegments means that a member that has not answered may hold more segments.
 	MissingSegments Progress = iota
+	// MissingCopies means that such a member may make a listing with ReadDecoded unnecessary.
+	MissingCopies
 	// MissingLocations means that every segment is listed, but not with a write quorum of copies.
 	MissingLocations
 	// MissingExpired means that only segments are missing that other members have already deleted.
@@ -118,10 +126,12 @@ func (l *Listing) GetProgress() Progress {
 	switch {
 	case l.pendingCount == 0:
 		return Complete
+	case len(missing) > 0 && l.NeedsDecodedList():
+		return MissingCopies
 	case len(missing) > 0 && cluster.GetRedundancy().CanLoseVideo(l.pendingCount),
 		slices.ContainsFunc(missing, func(r MissingRange) bool { return r.Cause == cluster.CauseUnavailable }):
 		return MissingSegments
-	case slices.ContainsFunc(l.segments, func(info SegmentInfo) bool { return !l.epoch.HasWriteQuorum(info.Nodes) }):
+	case slices.ContainsFunc(l.segments, l.lacksLocations):
 		return MissingLocations
 	case len(missing) > 0:
 		return MissingExpired
@@ -148,7 +158,12 @@ func (l *Listing) ListRuns() []segment.Run {
 }
 
 // ListSegments returns the first Limit segments that overlap the requested interval.
-func (l *Listing) ListSegments() []SegmentInfo { return l.segments }
+func (l *Listing) ListSegments() []SegmentInfo {
+	for index := 0; index < len(l.segments) && len(l.codedRuns) > 0; index++ {
+		l.segments[index].ParityNodes = l.listParityNodes(&l.segments[index])
+	}
+	return l.segments
+}
 
 // ListMissing returns the parts of the requested interval that lie between listed sequences that
 // are not consecutive.

@@ -144,6 +144,8 @@ type Request struct {
 	StoredChecksum uint32 `cbor:"16,keyasint,omitzero"`
 	// RequestsYield, in KindGetWatermark, asks the writer to end the epoch. It needs cluster.FormatVersion3.
 	RequestsYield bool `cbor:"17,keyasint,omitzero"`
+	// Mode applies to KindList and KindRead of a coded epoch.
+	Mode ReadMode `cbor:"30,keyasint,omitzero"`
 	// IsLocal is set by the receiver of a request from its own process.
 	IsLocal bool `cbor:"-"`
 	// Segment travels in binary form. The reference to its body moves with the request.
@@ -196,6 +198,11 @@ type Response struct {
 	IsYielding bool `cbor:"21,keyasint,omitzero"`
 	// IsFinal states that the writer has ended the epoch at Watermark, and that every final seal equals it.
 	IsFinal bool `cbor:"22,keyasint,omitzero"`
+	// CodedRuns is to the segments that the replica can decode what PackedRuns is to its copies. With StatusNotFound, it has
+	// the requested segment if ReadDecoded may give that.
+	CodedRuns PackedRuns `cbor:"30,keyasint,omitzero"`
+	// CodedHeaders continues Headers under ReadDecoded, with segments of which the replica has no copy.
+	CodedHeaders []segment.Header `cbor:"31,keyasint,omitzero"`
 	// Segment travels in binary form. The reference to its body moves with the response.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -38,6 +38,8 @@ type Store interface {
 type ReplicaConfig struct {
 	Store  Store
 	Cipher *segment.Cipher
+	// Coded may be nil.
+	Coded CodedStore
 	// Incarnation is non-zero and differs for each start of the process.
 	Incarnation uint64
 	GetUptime   func() time.Duration

@@ -47,6 +47,9 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 	if err != nil {
 		return describeFailure(err)
 	}
+	if r.config.Coded != nil { // The node may have dropped every header that shows these segments.
+		watermark = watermark.Merge(r.config.Coded.GetWatermark(request.Camera, request.Epoch))
+	}
 	return Response{
 		Status: StatusOK, Watermark: watermark, Committed: epoch.readerWatermark, Headers: headers,
 		Reconciled: isReconciled, Fenced: isFenced, Uptime: r.config.GetUptime(),
@@ -150,19 +153,39 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 			return describeFailure(err)
 		}
 	}
+	if r.config.Coded != nil {
+		if err := r.addCodedSegments(ctx, request, runLimit, &response); err != nil {
+			return describeFailure(err)
+		}
+	}
 	response.LastDeletion = r.getLastDeletion(request.Camera)
 	return response
 }
 
 func (r *Replica) readSegment(ctx context.Context, request Request) Response {
-	stored, err := r.config.Store.Read(ctx, request.Camera, request.Epoch, request.Sequence)
+	var stored segment.Segment
+	var err error
+	if request.Mode != 0 && r.config.Coded != nil {
+		stored, err = r.config.Coded.Read(ctx, request.Mode, request.Camera, request.Epoch, request.Sequence)
+	} else {
+		stored, err = r.config.Store.Read(ctx, request.Camera, request.Epoch, request.Sequence)
+	}
 	if err == nil {
 		return Response{Status: StatusOK, Segment: stored, Provenance: r.findProvenance(request)}
 	}
 	if !errors.Is(err, segment.ErrCorrupt) && !r.isAbsent(ctx, request) {
 		return describeFailure(err)
 	}
-	return Response{Status: StatusNotFound, LastDeletion: r.getLastDeletion(request.Camera)}
+	response := Response{Status: StatusNotFound}
+	if r.config.Coded != nil {
+		if run, isCoded := r.config.Coded.FindRun(request.Camera, request.Epoch, request.Sequence); isCoded && request.Mode == ReadDecoded {
+			return describeFailure(err) // The other shards may return.
+		} else if isCoded {
+			response.CodedRuns = PackedRuns{run}
+		}
+	}
+	response.LastDeletion = r.getLastDeletion(request.Camera)
+	return response
 }
 
 func (r *Replica) isAbsent(ctx context.Context, request Request) bool {

@@ -37,7 +37,10 @@ type resource struct {
 }
 
 // storageSettings has what the use of disk space depends on, besides the cameras.
-type storageSettings struct{ retention, segmentDuration time.Duration }
+type storageSettings struct {
+	retention, segmentDuration time.Duration
+	code                       Code
+}
 
 func getNetworkSupply(c cluster.Capacity) float64 { return c.NetworkBytesPerSecond }
 
@@ -69,13 +72,16 @@ var resources = []resource{
 	{"record_network", "B/s", cluster.RoleRecord, rateHeadroom, getNetworkSupply, getReplicatedRate},
 	{
 		DiskBandwidth, "B/s", cluster.RoleRecord, 1, // A node's declared bandwidth already leaves the headroom.
-		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond }, getReplicatedRate,
+		func(c cluster.Capacity) float64 { return c.DiskBytesPerSecond },
+		func(d Demand, s storageSettings) float64 {
+			return getReplicatedRate(d, s) + s.code.computeEncodingRate(d, s.retention)
+		},
 	},
 	{
 		"disk_space", "B", cluster.RoleRecord, UsableDiskShare,
 		func(c cluster.Capacity) float64 { return float64(c.DiskBytes) },
 		func(d Demand, s storageSettings) float64 {
-			return cluster.GetRedundancy().GetSpaceFactor() * d.ComputeStoredBytes(s.retention, s.segmentDuration)
+			return s.code.ScaleRates(d.GetStoredRates(s.segmentDuration), d, s.retention).ComputeStoredBytes(s.retention)
 		},
 	},
 	{
@@ -129,7 +135,7 @@ func GetMinMachineCount(role cluster.Role) int {
 // reserves only the largest machine. A role that has only its minimum number
 // of machines is admitted without slack.
 func (t *Topology) ComputeLimits(retention time.Duration) Limits {
-	limits, storage := make(Limits, len(resources)), storageSettings{retention, t.GetSegmentDuration()}
+	limits, storage := make(Limits, len(resources)), storageSettings{retention, t.GetSegmentDuration(), t.GetReservedCode()}
 	for index, resource := range resources {
 		getMachine := func(node cluster.Node) string { return node.Machine }
 		isActive := func(node cluster.Node) bool { return node.State == cluster.NodeActive }

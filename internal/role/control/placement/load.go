@@ -33,7 +33,7 @@ type Demand struct {
 func GetTotalDemand(spec *cluster.CameraSpec) Demand {
 	demand := GetDemand(spec)
 	if spec.Retention != 0 {
-		demand.OwnRetentions = []RetentionDemand{{spec.Retention, demand.MainBytesPerSecond, demand.SegmentOverheadBytes}}
+		demand.OwnRetentions = []RetentionDemand{{spec.Retention, 1, demand.MainBytesPerSecond, demand.SegmentOverheadBytes}}
 	}
 	if spec.Priority == cluster.PriorityCritical {
 		return demand.Add(demand.GetStandbyDemand(), 1)
@@ -100,12 +100,17 @@ type Load struct {
 	pairBytes          counter[ownerKey]                       // the same by writer
 	spareBytes         counter[ownerKey]                       // as a later member
 	partnerBytes       counter[[cluster.WriteCopyCount]string] // by the first two members, in both orders
+
+	groupBytes       counter[groupKey]
+	groupMemberBytes counter[groupMemberKey]
+	codedEpochCount  int64
 }
 
 // NewLoad returns the load of no cameras.
 func NewLoad() *Load {
 	return &Load{
 		owned: map[string]Demand{}, ownRetentionCounts: counter[time.Duration]{},
+		groupBytes: counter[groupKey]{}, groupMemberBytes: counter[groupMemberKey]{},
 		cameraCounts: counter[string]{}, epochCounts: counter[string]{}, recordBytes: counter[string]{},
 		pairBytes: counter[ownerKey]{}, spareBytes: counter[ownerKey]{}, partnerBytes: counter[[cluster.WriteCopyCount]string]{},
 	}
@@ -154,6 +159,9 @@ func (l *Load) addCamera(camera *cluster.Camera, keptCount int, sign int64) {
 	dependencies := map[string]bool{camera.Owner: true}
 	for index := range camera.Epochs {
 		epoch := &camera.Epochs[index]
+		if index >= keptCount && epoch.Parity != nil {
+			l.codedEpochCount += sign
+		}
 		for _, member := range epoch.Nodeset {
 			if index >= keptCount {
 				l.epochCounts.add(member, sign)
@@ -183,6 +191,10 @@ func (l *Load) addRecordLoad(camera *cluster.Camera, sign int64) {
 		return
 	}
 	bytes := sign * GetDemand(&camera.Spec).MainBytesPerSecond
+	if epoch.Parity != nil {
+		l.addCodedLoad(camera, &epoch, bytes)
+		return
+	}
 	for index, member := range epoch.Nodeset {
 		if index < cluster.WriteCopyCount {
 			if len(epoch.Nodeset) >= cluster.WriteCopyCount {

@@ -41,6 +41,7 @@ func (m MachineType) computeLimits(count int, retention time.Duration) (limits L
 	for index := range count {
 		name := fmt.Sprint(m.Role, "-", index)
 		node := cluster.Node{Name: name, Machine: name, Role: m.Role, State: cluster.NodeActive, Capacity: m.Capacity}
+		node.FormatVersion = cluster.FormatVersion
 		if m.DomainCount > 0 {
 			node.Domain = fmt.Sprint("rack-", index%m.DomainCount)
 		}

@@ -31,6 +31,11 @@ type Topology struct {
 	// writableDomainCount is the number of failure domains of writableNodes.
 	writableDomainCount int
 	segmentDuration     time.Duration
+
+	code, reservedCode  Code
+	recordNodesByDomain map[string][]*cluster.Node
+	// minRecordBandwidth is the lowest disk or network bandwidth that a writable node declares, or zero.
+	minRecordBandwidth float64
 }
 
 // NewTopology indexes nodes, which the caller must not modify afterwards.
@@ -80,8 +85,25 @@ func NewTopology(nodes map[string]cluster.Node) *Topology {
 		t.writableNodes[index] = *target.node
 	}
 	t.writableDomainCount = CountDomains(t.writableNodes)
+	t.indexRecordNodes()
 	t.segmentDuration = findShortestSegmentDuration(t.byRole[cluster.RoleCapture])
 	return t
+}
+
+// indexRecordNodes sets the fields that parity needs.
+func (t *Topology) indexRecordNodes() {
+	nodes := t.byRole[cluster.RoleRecord]
+	t.code = computeCode(slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Node) bool { return !node.CanTakeWork() }))
+	t.reservedCode, t.recordNodesByDomain = t.computeReservedCode(), map[string][]*cluster.Node{}
+	for index := range nodes {
+		node := &nodes[index]
+		t.recordNodesByDomain[node.GetFailureDomain()] = append(t.recordNodesByDomain[node.GetFailureDomain()], node)
+		for _, bandwidth := range []float64{node.Capacity.DiskBytesPerSecond, node.Capacity.NetworkBytesPerSecond} {
+			if bandwidth > 0 && node.CanTakeWork() {
+				t.minRecordBandwidth = min(cmp.Or(t.minRecordBandwidth, bandwidth), bandwidth)
+			}
+		}
+	}
 }
 
 func (t *Topology) addNode(name string, node *cluster.Node) {

@@ -116,6 +116,9 @@ func addRecordReport(storage *api.Storage, report *cluster.RecordReport, isSlow 
 	storage.UsedBytes += report.UsedBytes
 	storage.CapacityBytes += report.CapacityBytes
 	storage.HeldBytes += report.HeldBytes
+	if parity := report.Repair.Parity; parity != nil {
+		storage.CodedBytes, storage.ParityBytes = storage.CodedBytes+parity.CodedBytes, storage.ParityBytes+parity.ParityBytes
+	}
 	storage.Repair.SingleCopyBytes += report.Repair.SingleCopyBytes
 	storage.Repair.PendingBytes += report.Repair.PendingBytes
 	storage.Repair.SingleDomainBytes += report.Repair.SingleDomainBytes

@@ -2,6 +2,7 @@ package parity
 
 import (
 	"cmp"
+	"encoding/binary"
 	"hash/fnv"
 	"math/bits"
 	"slices"
@@ -16,6 +17,8 @@ type Transfer struct {
 	Span        Span
 	Row         int
 	Destination string
+	// Bytes is an estimate for a span.
+	Bytes int64
 }
 
 // IsRow reports whether the transfer is of Row and not of Span.
@@ -33,9 +36,13 @@ type Assessment struct {
 	IsUnrecoverable bool
 	// IsPending means that Tolerance is Degraded and that repair has not given the stripe up, or that it is about to rise.
 	IsPending bool
+	// IsShortOfSpace means that no transfers can give the stripe a tolerance.
+	IsShortOfSpace bool
 	// Repairer is the one holder of a row that makes the transfers.
-	Repairer  string
-	Transfers []Transfer
+	Repairer string
+	// IncompleteShardCount is the number of shards of which a part has no source.
+	IncompleteShardCount int
+	Transfers            []Transfer
 }
 
 // part is a row, or segments of a column that have the same holders.
@@ -62,10 +69,12 @@ func (s *Survey) Assess(stripe *Stripe) Assessment {
 	}
 	if result.AllowsDrop {
 		return result
-	} else if lowest == Awaited || !s.IsViewCurrent {
+	}
+	result.IncompleteShardCount = planner.countIncompleteShards()
+	if lowest == Awaited && planner.mustWait() || !s.IsViewCurrent {
 		result.IsPending = true
 		return result
-	} else if !planner.isRecoverable() {
+	} else if result.IncompleteShardCount > RowCount {
 		result.ExcusesSecondCopy, result.IsUnrecoverable = false, lowest >= Dead
 		return result
 	}
@@ -77,6 +86,7 @@ func (s *Survey) Assess(stripe *Stripe) Assessment {
 	}
 	if result.Tolerance == Degraded {
 		// Nodes or space are lacking. What has no holder goes wherever it fits, because a whole copy survives by itself.
+		result.IsShortOfSpace = true
 		_, result.ExcusesSecondCopy = planner.planTransfers(ToleratesMachines, false)
 		transfers, _ := planner.planTransfers(Degraded, true)
 		result.Transfers = planner.reserveSpace(slices.DeleteFunc(transfers, func(next part) bool { return next.IsRow() }))
@@ -158,14 +168,29 @@ type planner struct {
 	parts  []part
 }
 
-func (p *planner) isRecoverable() bool {
+// mustWait reports whether an awaited member delays the repair. A drained one does so only while the parts without a source
+// are those that drained nodes had.
+func (p *planner) mustWait() bool {
+	for _, id := range p.stripe.ListEpochs() {
+		members := p.survey.listMembers(id)
+		if len(members) == 0 || slices.ContainsFunc(members, func(node *Node) bool { return node.Presence == Awaited && !node.IsDrained }) {
+			return true
+		}
+	}
+	return !slices.ContainsFunc(p.parts, func(next part) bool {
+		holder := p.survey.findNode(next.firstHolder)
+		return !next.hasSource && (holder == nil || holder.Presence != Awaited)
+	})
+}
+
+func (p *planner) countIncompleteShards() int {
 	var incompleteShards uint
 	for _, next := range p.parts {
 		if !next.hasSource {
 			incompleteShards |= 1 << next.shard
 		}
 	}
-	return bits.OnesCount(incompleteShards) <= RowCount
+	return bits.OnesCount(incompleteShards)
 }
 
 func (p *planner) isSatisfied(tolerance Tolerance) bool {
@@ -193,7 +218,7 @@ func (p *planner) planTransfers(tolerance Tolerance, needsSpace bool) (transfers
 	shards, reservedBytes := newAssignment(tolerance), map[*Node]int64{}
 	remaining := p.keepHolders(shards)
 	for _, next := range remaining {
-		candidates := p.listCandidates(next.shard, func(node *Node) bool {
+		candidates := p.listCandidates(next, func(node *Node) bool {
 			return !needsSpace || node.SpareBytes-reservedBytes[node] >= next.bytes
 		}, func(node *Node) int64 { // A machine that serves the shard already leaves the others free.
 			if shard, isUsed := shards.shardByMachine[node.Machine]; isUsed && shard == next.shard {
@@ -217,17 +242,18 @@ func (p *planner) consolidateShards(tolerance Tolerance, needsSpace bool) (trans
 	shards := newAssignment(tolerance)
 	for shard := range len(p.stripe.Columns) + RowCount {
 		var totalBytes int64
+		var last part
 		heldBytes := map[*Node]int64{}
 		for _, next := range p.parts {
 			if next.shard == shard {
-				totalBytes += next.bytes + 1
+				last, totalBytes = next, totalBytes+next.bytes+1
 				for _, holder := range next.holders {
 					heldBytes[holder] += next.bytes + 1
 				}
 			}
 		}
 		getMissingBytes := func(node *Node) int64 { return totalBytes - heldBytes[node] }
-		destination := shards.assignFirst(p.listCandidates(shard, func(node *Node) bool {
+		destination := shards.assignFirst(p.listCandidates(last, func(node *Node) bool {
 			return !needsSpace || getMissingBytes(node) <= max(node.SpareBytes, 0)
 		}, getMissingBytes), shard)
 		if destination == nil {
@@ -243,14 +269,20 @@ func (p *planner) consolidateShards(tolerance Tolerance, needsSpace bool) (trans
 	return transfers, true
 }
 
-// listCandidates returns the eligible staying nodes by cost. A hash of the stripe breaks ties, so that the shards of a
-// lost machine go to all others, and each round repeats the choice of the last.
-func (p *planner) listCandidates(shard int, isEligible func(*Node) bool, getCost func(*Node) int64) []*Node {
-	ranks := map[*Node]uint64{}
+// listCandidates returns the eligible staying nodes by cost. Members come first, and then a hash of the part's epoch breaks
+// ties. So the epochs of a lost machine go to all others, and the nodeset of each gets few new members.
+func (p *planner) listCandidates(moved part, isEligible func(*Node) bool, getCost func(*Node) int64) []*Node {
+	ranks, id := map[*Node]uint64{}, moved.Span.EpochID
+	if moved.IsRow() {
+		id = EpochID{Camera: p.stripe.FirstRowHolders[0] + p.stripe.FirstRowHolders[1], Epoch: uint32(moved.Row)}
+	}
 	candidates := slices.DeleteFunc(slices.Clone(p.survey.Nodes), func(node *Node) bool {
 		hash := fnv.New64a()
-		_, _ = hash.Write(append(append([]byte(node.Name), byte(shard)), p.stripe.ID[:]...)) // It never fails.
-		ranks[node] = hash.Sum64()
+		_, _ = hash.Write(binary.BigEndian.AppendUint32([]byte(node.Name+id.Camera), id.Epoch)) // It never fails.
+		ranks[node] = hash.Sum64() * 0x9e3779b97f4a7c15 >> 1
+		if !slices.Contains(p.survey.Epochs[id].Nodeset, node.Name) && (!moved.IsRow() || node.Name != moved.firstHolder) {
+			ranks[node] |= 1 << 63
+		}
 		return !node.isStaying() || !isEligible(node)
 	})
 	slices.SortFunc(candidates, func(a, b *Node) int {
@@ -262,6 +294,7 @@ func (p *planner) listCandidates(shard int, isEligible func(*Node) bool, getCost
 func (p *planner) reserveSpace(parts []part) (transfers []Transfer) {
 	for _, next := range parts {
 		p.survey.findNode(next.Destination).SpareBytes -= next.bytes
+		next.Bytes = next.bytes
 		transfers = append(transfers, next.Transfer)
 	}
 	return transfers

@@ -36,17 +36,33 @@ type Source struct {
 
 // Locate returns the column and the bytes of a segment.
 func (m *Manifest) Locate(id EpochID, sequence uint64) (column int, bytes Range, found bool) {
+	column, index, found := m.findEntry(id, sequence)
+	if !found {
+		return 0, Range{}, false
+	}
+	return column, Range{m.offsets[column][index], int64(m.Entries[column][index].StoredSize)}, true
+}
+
+// FindEntry returns a read-only entry, or nil.
+func (m *Manifest) FindEntry(id EpochID, sequence uint64) *Entry {
+	if column, index, found := m.findEntry(id, sequence); found {
+		return &m.Entries[column][index]
+	}
+	return nil
+}
+
+func (m *Manifest) findEntry(id EpochID, sequence uint64) (column, index int, found bool) {
 	for column, pieces := range m.Columns {
-		index := 0
-		for _, piece := range pieces {
-			if piece.EpochID == id && piece.First <= sequence && sequence <= piece.Last {
-				index += int(sequence - piece.First)
-				return column, Range{m.offsets[column][index], int64(m.Entries[column][index].StoredSize)}, true
+		position := 0
+		for index := range pieces {
+			piece := &pieces[index]
+			if piece.First <= sequence && sequence <= piece.Last && piece.EpochID == id {
+				return column, int(m.orders[column][position+int(sequence-piece.First)]), true
 			}
-			index += int(piece.Last-piece.First) + 1
+			position += int(piece.Last-piece.First) + 1
 		}
 	}
-	return 0, Range{}, false
+	return 0, 0, false
 }
 
 // ListEntries returns the entries of a column that overlap bytes. The result is read-only.
@@ -68,7 +84,7 @@ func (m *Manifest) assembleColumn(column int, bytes Range, getBody func(*Entry) 
 	for index, end := m.findEntries(column, bytes); index < end; index++ {
 		entry := &m.Entries[column][index]
 		body, start := getBody(entry), m.offsets[column][index]-bytes.Offset
-		if !entry.matchesBody(body) {
+		if !entry.MatchesBody(body) {
 			return nil
 		}
 		copy(shard[max(start, 0):], body[max(-start, 0):])
@@ -76,26 +92,61 @@ func (m *Manifest) assembleColumn(column int, bytes Range, getBody func(*Entry) 
 	return shard
 }
 
-func (e *Entry) matchesBody(body []byte) bool {
+// MatchesBody reports whether body is the stored body of the entry.
+func (e *Entry) MatchesBody(body []byte) bool {
 	return len(body) == int(e.StoredSize) && segment.ComputeChecksum(body) == e.StoredChecksum
 }
 
-// ComputeRows returns bytes of each row. It fails unless every body that it needs matches its checksum.
-func (m *Manifest) ComputeRows(bytes Range, getBody func(*Entry) []byte) (rows [RowCount][]byte, err error) {
-	for row := range rows {
-		rows[row] = make([]byte, bytes.Size)
+// RowBuilder computes a Range of each row from bodies that arrive in any order.
+type RowBuilder struct {
+	manifest *Manifest
+	bytes    Range
+	rows     [RowCount][]byte
+	pending  map[*Entry]bool
+}
+
+// NewRowBuilder clears rows, each of which has the size of bytes, and computes into them.
+func (m *Manifest) NewRowBuilder(bytes Range, rows [RowCount][]byte) *RowBuilder {
+	b := &RowBuilder{manifest: m, bytes: bytes, rows: rows, pending: map[*Entry]bool{}}
+	for _, row := range rows {
+		clear(row)
 	}
 	for column := range m.Columns {
-		shard := m.assembleColumn(column, bytes, getBody)
-		if shard == nil {
-			return rows, fmt.Errorf("%w: column %d of stripe %x has a missing or corrupt body at offset %d", segment.ErrCorrupt,
-				column, m.ID, bytes.Offset)
-		}
-		if err := getCodecs()[len(m.Columns)].EncodeIdx(shard, column, rows[:]); err != nil {
-			return rows, fmt.Errorf("encode column %d of stripe %x: %w", column, m.ID, err)
+		for index, end := m.findEntries(column, bytes); index < end; index++ {
+			b.pending[&m.Entries[column][index]] = true
 		}
 	}
-	return rows, nil
+	return b
+}
+
+// AddBody takes a stored body with the checksum that the caller has verified. It ignores one that does not match its entry.
+func (b *RowBuilder) AddBody(id EpochID, sequence uint64, body []byte, checksum uint32) {
+	m := b.manifest
+	column, index, found := m.findEntry(id, sequence)
+	if !found {
+		return
+	}
+	entry, start := &m.Entries[column][index], m.offsets[column][index]-b.bytes.Offset
+	if !b.pending[entry] || len(body) != int(entry.StoredSize) || checksum != entry.StoredChecksum {
+		return
+	}
+	body = body[max(-start, 0):min(int64(len(body)), b.bytes.Size-start)]
+	var parts [RowCount][]byte
+	for row := range parts {
+		parts[row] = b.rows[row][max(start, 0):][:len(body)]
+	}
+	if getCodecs()[len(m.Columns)].EncodeIdx(body, column, parts[:]) == nil {
+		delete(b.pending, entry)
+	}
+}
+
+// Finish fails unless every body that overlaps the range has been added.
+func (b *RowBuilder) Finish() error {
+	if len(b.pending) > 0 {
+		return fmt.Errorf("%w: stripe %x has %d missing or corrupt bodies at offset %d", segment.ErrCorrupt, b.manifest.ID,
+			len(b.pending), b.bytes.Offset)
+	}
+	return nil
 }
 
 // RebuildSegment returns the stored body of a segment from the other shards, after verifying its checksum.
@@ -104,12 +155,24 @@ func (m *Manifest) RebuildSegment(id EpochID, sequence uint64, source Source) ([
 	if !found {
 		return nil, fmt.Errorf("stripe %x has no segment %s of camera %q", m.ID, segment.FormatID(id.Epoch, sequence), id.Camera)
 	}
-	body, err := m.rebuildShard(column, bytes, source)
-	if err == nil && !m.ListEntries(column, bytes)[0].matchesBody(body) {
-		return nil, fmt.Errorf("%w %s of camera %q: the bytes from stripe %x do not match its checksum", segment.ErrCorrupt,
-			segment.FormatID(id.Epoch, sequence), id.Camera, m.ID)
+	return m.RebuildBodies(column, bytes, source)
+}
+
+// RebuildBodies is RebuildSegment for a Range that consists of whole entries of a column.
+func (m *Manifest) RebuildBodies(column int, bytes Range, source Source) ([]byte, error) {
+	bodies, err := m.rebuildShard(column, bytes, source)
+	if err != nil {
+		return nil, err
 	}
-	return body, err
+	rest := bodies
+	for _, entry := range m.ListEntries(column, bytes) {
+		if !entry.MatchesBody(rest[:entry.StoredSize]) {
+			return nil, fmt.Errorf("%w %s of camera %q: the bytes from stripe %x do not match its checksum", segment.ErrCorrupt,
+				segment.FormatID(entry.Epoch, entry.Sequence), entry.Camera, m.ID)
+		}
+		rest = rest[entry.StoredSize:]
+	}
+	return bodies, nil
 }
 
 // RebuildRow returns bytes of a row from the other shards.

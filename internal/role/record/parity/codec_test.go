@@ -17,8 +17,9 @@ import (
 // packedStripe has the video of one window of a parity group, with each camera on a machine of its own.
 type packedStripe struct {
 	*Manifest
-	survey *Survey
-	bodies map[EpochID][][]byte
+	manifests []*Manifest
+	survey    *Survey
+	bodies    map[EpochID][][]byte
 }
 
 func packStripe(t testing.TB, cameraCount, segmentCount, columnCount int, getSize func() int) *packedStripe {
@@ -44,8 +45,9 @@ func packStripe(t testing.TB, cameraCount, segmentCount, columnCount int, getSiz
 			})
 		}
 	}
-	p.Manifest = p.survey.Pack(group, journal)
-	require.NotNil(t, p.Manifest)
+	manifests := p.survey.Pack(group, journal)
+	require.NotEmpty(t, manifests)
+	p.Manifest, p.manifests = manifests[0], manifests
 	for row := range RowCount {
 		p.survey.Nodes[row].Rows[RowID{p.ID, row}] = true
 	}
@@ -79,7 +81,7 @@ func TestAnyTwoShardsAreRebuiltFromRowsThatWereComputedInChunks(t *testing.T) {
 	p := packStripe(t, 13, 3, 5, func() int { return 1 + random.IntN(300) })
 	var rows [RowCount][]byte
 	for offset := int64(0); offset < p.RowBytes; offset += 97 {
-		chunks, err := p.ComputeRows(Range{offset, min(97, p.RowBytes-offset)}, p.getBody)
+		chunks, err := p.computeRows(Range{offset, min(97, p.RowBytes-offset)}, p.getBody)
 		require.NoError(t, err)
 		rows = [RowCount][]byte{append(rows[0], chunks[0]...), append(rows[1], chunks[1]...)}
 	}
@@ -102,13 +104,13 @@ func TestAnyTwoShardsAreRebuiltFromRowsThatWereComputedInChunks(t *testing.T) {
 func TestWrongBytesAreNeverEncodedOrReturned(t *testing.T) {
 	p := packStripe(t, 4, 1, 4, func() int { return 100 })
 	whole, id := Range{Size: p.RowBytes}, p.Entries[0][0].getEpochID()
-	rows, err := p.ComputeRows(whole, p.getBody)
+	rows, err := p.computeRows(whole, p.getBody)
 	require.NoError(t, err)
 	_, err = p.RebuildSegment(id, 1, p.getSource(rows, whole, 0, 1, 2))
 	require.ErrorIs(t, err, ErrTooFewShards)
 
 	p.getBody(&p.Entries[1][0])[7] ^= 1
-	_, err = p.ComputeRows(whole, p.getBody)
+	_, err = p.computeRows(whole, p.getBody)
 	require.ErrorIs(t, err, segment.ErrCorrupt)
 	body, err := p.RebuildSegment(id, 1, p.getSource(rows, whole, 0))
 	require.NoError(t, err, "the second row replaces the corrupt column")
@@ -122,7 +124,7 @@ func TestWrongBytesAreNeverEncodedOrReturned(t *testing.T) {
 // A new version of the library must not change the matrix, or stored rows would decode to wrong bytes.
 func TestRowsAndIDsAreStable(t *testing.T) {
 	p := packStripe(t, MaxColumnCount, 1, MaxColumnCount, func() int { return 4 })
-	rows, err := p.ComputeRows(Range{Size: p.RowBytes}, p.getBody)
+	rows, err := p.computeRows(Range{Size: p.RowBytes}, p.getBody)
 	require.NoError(t, err)
 	require.Equal(t, "2675ccb6e09e1bc082ac4b63edbb1a8cfad8622e7bdf3897", hex.EncodeToString(slices.Concat(rows[0], rows[1], p.ID[:])))
 }
@@ -151,8 +153,23 @@ func BenchmarkStripe(b *testing.B) {
 	b.Run("ComputeRows", func(b *testing.B) {
 		b.SetBytes(p.RowBytes * MaxColumnCount)
 		for b.Loop() {
-			_, _ = p.ComputeRows(Range{Size: p.RowBytes}, p.getBody)
+			_, _ = p.computeRows(Range{Size: p.RowBytes}, p.getBody)
 		}
 		b.ReportMetric(float64(len(p.Encode()))/46/300, "manifest-B/segment")
 	})
+}
+
+// computeRows returns bytes of each row. It fails unless every body that it needs matches its checksum.
+func (m *Manifest) computeRows(bytes Range, getBody func(*Entry) []byte) (rows [RowCount][]byte, err error) {
+	for row := range rows {
+		rows[row] = make([]byte, bytes.Size)
+	}
+	builder := m.NewRowBuilder(bytes, rows)
+	for column := range m.Columns {
+		for _, entry := range m.ListEntries(column, bytes) {
+			body := getBody(&entry)
+			builder.AddBody(entry.getEpochID(), entry.Sequence, body, segment.ComputeChecksum(body))
+		}
+	}
+	return rows, builder.Finish()
 }

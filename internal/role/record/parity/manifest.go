@@ -6,20 +6,22 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (
 	// RowCount is the number of shards that a stripe can lose.
-	RowCount = 2
+	RowCount = cluster.ParityRowCount
 	// MaxColumnCount bounds the reads that rebuild one segment.
-	MaxColumnCount = 10
+	MaxColumnCount = cluster.MaxParityColumnCount
 
 	manifestVersion = 1
 	// entrySuffixSize is that of the stored size and checksum, which follow each encoded header.
@@ -34,8 +36,8 @@ type StripeID [16]byte
 
 // EpochID names an epoch.
 type EpochID struct {
-	Camera string
-	Epoch  uint32
+	Camera string `cbor:"1,keyasint"`
+	Epoch  uint32 `cbor:"2,keyasint"`
 }
 
 func (id EpochID) compare(other EpochID) int {
@@ -45,7 +47,8 @@ func (id EpochID) compare(other EpochID) int {
 // Span is the segments First to Last, inclusive, of an epoch.
 type Span struct {
 	EpochID
-	First, Last uint64
+	First uint64 `cbor:"3,keyasint"`
+	Last  uint64 `cbor:"4,keyasint"`
 }
 
 // Entry is a segment as a record node stores it.
@@ -59,36 +62,69 @@ type Entry struct {
 
 func (e *Entry) getEpochID() EpochID { return EpochID{e.Camera, e.Epoch} }
 
-// Piece summarizes consecutive entries of a column that have one FirstHolder.
+// Piece summarizes a segment.Run of a column that has one FirstHolder.
 type Piece struct {
 	Span
-	End         clock.Time // of the last segment
-	Bytes       int64
-	FirstHolder string
+	Start        clock.Time `cbor:"5,keyasint"`
+	End          clock.Time `cbor:"6,keyasint"`
+	Bytes        int64      `cbor:"7,keyasint"`
+	FirstHolder  string     `cbor:"8,keyasint"`
+	IsUnverified bool       `cbor:"9,keyasint,omitempty"`
 }
 
-// Stripe is what a node keeps in memory of each manifest.
+// GetRun returns the piece's segments.
+func (p *Piece) GetRun() segment.Run {
+	return segment.Run{Epoch: p.Epoch, First: p.First, Last: p.Last, Start: p.Start, End: p.End, IsUnverified: p.IsUnverified}
+}
+
+func (p *Piece) continuesWith(next *Entry) bool {
+	return p.EpochID == next.getEpochID() && p.Last+1 == next.Sequence && p.End == next.Start &&
+		p.FirstHolder == next.FirstHolder && p.IsUnverified == next.IsUnverified
+}
+
+// Stripe is what a node keeps in memory of each manifest. It is also stored with each row, so that a node starts without
+// reading the manifests.
 type Stripe struct {
-	ID StripeID
+	ID StripeID `cbor:"1,keyasint"`
 	// WindowEnd is at or after the end of every segment.
-	WindowEnd clock.Time
+	WindowEnd clock.Time `cbor:"2,keyasint"`
 	// OwnRetention is that of the cameras when the stripe was packed, or zero for the cluster's.
-	OwnRetention time.Duration
-	// FirstRowHolders has the encoder and the second parity node.
-	FirstRowHolders [RowCount]string
-	Columns         [][]Piece
+	OwnRetention time.Duration `cbor:"3,keyasint"`
+	// FirstRowHolders has the encoder and its partner.
+	FirstRowHolders [RowCount]string `cbor:"4,keyasint"`
+	// Columns has the pieces of each column, ordered by epoch and sequence.
+	Columns [][]Piece `cbor:"5,keyasint"`
 	// RowBytes is the size of the longest column. The others are padded with zeros.
-	RowBytes int64
+	RowBytes int64 `cbor:"6,keyasint"`
+}
+
+// ListPieces returns the pieces of all columns. They are read-only.
+func (s *Stripe) ListPieces() iter.Seq[*Piece] {
+	return func(yield func(*Piece) bool) {
+		for _, column := range s.Columns {
+			for index := range column {
+				if !yield(&column[index]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// SumDataBytes returns the stored size of the stripe's segments.
+func (s *Stripe) SumDataBytes() (total int64) {
+	for piece := range s.ListPieces() {
+		total += piece.Bytes
+	}
+	return total
 }
 
 // GetLastSequence returns the highest sequence of an epoch in the stripe and its end, or zeros. That segment is
 // acknowledged, although the node may have dropped every header that says so.
 func (s *Stripe) GetLastSequence(id EpochID) (sequence uint64, end clock.Time) {
-	for _, column := range s.Columns {
-		for _, piece := range column {
-			if piece.EpochID == id && piece.Last > sequence {
-				sequence, end = piece.Last, piece.End
-			}
+	for piece := range s.ListPieces() {
+		if piece.EpochID == id && piece.Last > sequence {
+			sequence, end = piece.Last, piece.End
 		}
 	}
 	return sequence, end
@@ -96,10 +132,8 @@ func (s *Stripe) GetLastSequence(id EpochID) (sequence uint64, end clock.Time) {
 
 // ListEpochs returns the distinct epochs of the stripe, in order.
 func (s *Stripe) ListEpochs() (epochs []EpochID) {
-	for _, column := range s.Columns {
-		for _, piece := range column {
-			epochs = append(epochs, piece.EpochID)
-		}
+	for piece := range s.ListPieces() {
+		epochs = append(epochs, piece.EpochID)
 	}
 	slices.SortFunc(epochs, EpochID.compare)
 	return slices.Compact(epochs)
@@ -111,6 +145,8 @@ type Manifest struct {
 	Entries [][]Entry // by column
 	// offsets has, by column, the offset of each entry and then the column's size.
 	offsets [][]int64
+	// orders has, by column, the indexes of the entries in the order of the pieces.
+	orders [][]int32
 }
 
 type encodedManifest struct {
@@ -127,22 +163,32 @@ type encodedPiece struct {
 	Entries []byte `cbor:"2,keyasint"`
 }
 
+func compareEntries(a, b *Entry) int {
+	return cmp.Or(a.getEpochID().compare(b.getEpochID()), cmp.Compare(a.Sequence, b.Sequence))
+}
+
 // newManifest completes stripe from entries, except for its ID.
 func newManifest(stripe Stripe, entries [][]Entry) *Manifest {
 	m := &Manifest{Stripe: stripe, Entries: entries}
 	for _, column := range entries {
+		offsets, order := make([]int64, len(column)+1), make([]int32, len(column))
+		for index := range column {
+			offsets[index+1], order[index] = offsets[index]+int64(column[index].StoredSize), int32(index)
+		}
+		slices.SortFunc(order, func(a, b int32) int { return compareEntries(&column[a], &column[b]) })
 		var pieces []Piece
-		offsets := make([]int64, 1, len(column)+1)
-		for index, entry := range column {
-			if last := len(pieces) - 1; last < 0 || pieces[last].EpochID != entry.getEpochID() ||
-				pieces[last].Last+1 != entry.Sequence || pieces[last].FirstHolder != entry.FirstHolder {
-				pieces = append(pieces, Piece{Span: Span{EpochID: entry.getEpochID(), First: entry.Sequence}, FirstHolder: entry.FirstHolder})
+		for _, index := range order {
+			entry := &column[index]
+			if len(pieces) == 0 || !pieces[len(pieces)-1].continuesWith(entry) {
+				pieces = append(pieces, Piece{
+					Span: Span{EpochID: entry.getEpochID(), First: entry.Sequence}, Start: entry.Start, FirstHolder: entry.FirstHolder,
+					IsUnverified: entry.IsUnverified,
+				})
 			}
 			piece := &pieces[len(pieces)-1]
 			piece.Last, piece.End, piece.Bytes = entry.Sequence, entry.End, piece.Bytes+int64(entry.StoredSize)
-			offsets = append(offsets, offsets[index]+int64(entry.StoredSize))
 		}
-		m.Columns, m.offsets = append(m.Columns, pieces), append(m.offsets, offsets)
+		m.Columns, m.offsets, m.orders = append(m.Columns, pieces), append(m.offsets, offsets), append(m.orders, order)
 		m.RowBytes = max(m.RowBytes, offsets[len(column)])
 	}
 	return m
@@ -152,15 +198,16 @@ func newManifest(stripe Stripe, entries [][]Entry) *Manifest {
 func (m *Manifest) Encode() []byte {
 	encoded := encodedManifest{manifestVersion, m.WindowEnd, m.OwnRetention, m.FirstRowHolders, make([][]encodedPiece, len(m.Columns))}
 	for column, entries := range m.Entries {
-		for _, piece := range m.Columns[column] {
-			var data []byte
-			for _, entry := range entries[:piece.Last-piece.First+1] {
-				data = segment.AppendHeader(data, entry.Header)
-				data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, entry.StoredSize), entry.StoredChecksum)
+		var pieces []encodedPiece
+		for index, entry := range entries {
+			if index == 0 || entry.FirstHolder != entries[index-1].FirstHolder {
+				pieces = append(pieces, encodedPiece{FirstHolder: entry.FirstHolder})
 			}
-			entries = entries[piece.Last-piece.First+1:]
-			encoded.Columns[column] = append(encoded.Columns[column], encodedPiece{piece.FirstHolder, data})
+			data := &pieces[len(pieces)-1].Entries
+			*data = segment.AppendHeader(*data, entry.Header)
+			*data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(*data, entry.StoredSize), entry.StoredChecksum)
 		}
+		encoded.Columns[column] = pieces
 	}
 	data, _ := cbor.Marshal(encoded) // It has only numbers, strings and slices.
 	return data

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -300,7 +301,7 @@ func (t *task) trySeal(number uint32) bool {
 // runReclaimAudit commits the reclaim time that it chose at its start, unless held video before it depends on a stripe.
 func (t *task) runReclaimAudit() {
 	audited := t.control.clone()
-	reclaimTime, answers := ComputeReclaimTime(audited.expiryTime, retention, window), make([]*inventory, len(t.nodes))
+	reclaimTime, answers := computeReclaimTime(audited.expiryTime), make([]*inventory, len(t.nodes))
 	if reclaimTime <= audited.reclaimTime {
 		return
 	}
@@ -329,15 +330,32 @@ func (t *task) runReclaimAudit() {
 			}
 		}
 		if mayExist && (!epoch.isSealed || tracked.Sequence <= epoch.lastSequence) &&
-			!t.isProtected(holders, CountRequiredCopies(!t.has(heldVideoHasTwoCopies), false)) {
+			!t.isProtected(holders, countRequiredCopies(!t.has(heldVideoHasTwoCopies), false)) {
 			t.counts["reclaims delayed by holds"]++
 			return
 		}
 	}
 	t.callControl(func() {
 		if t.has(reclaimTimeReadAfterAudit) {
-			reclaimTime = ComputeReclaimTime(t.control.expiryTime, retention, window)
+			reclaimTime = computeReclaimTime(t.control.expiryTime)
 		}
 		t.control.reclaimTime = max(t.control.reclaimTime, reclaimTime)
 	})
+}
+
+// computeReclaimTime returns the latest end of a window that may be deleted under expiryTime.
+func computeReclaimTime(expiryTime clock.Time) clock.Time {
+	return max(expiryTime, 0) / clock.Time(window) * clock.Time(window)
+}
+
+// countRequiredCopies returns how many whole copies of an acknowledged segment repair keeps.
+func countRequiredCopies(isHeld, isCoded bool) int {
+	switch {
+	case isHeld:
+		return cluster.HeldCopyCount
+	case isCoded:
+		return 1
+	default:
+		return cluster.WriteCopyCount
+	}
 }

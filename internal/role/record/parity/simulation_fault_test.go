@@ -51,7 +51,7 @@ func (s *simulation) endFaults() {
 		n.downUntil, n.partition, n.spareBytes = 0, 0, unlimitedBytes
 		for _, index := range slices.Concat(listIndexes(n.data), listIndexes(n.journal)) {
 			s.readCopy(n, index)
-			maps.DeleteFunc(n.journal, func(index int, body []byte) bool { return !s.segments[index].matchesBody(body) })
+			maps.DeleteFunc(n.journal, func(index int, body []byte) bool { return !s.segments[index].MatchesBody(body) })
 		}
 		for _, id := range n.listRowIDs() {
 			s.readRow(n, id)

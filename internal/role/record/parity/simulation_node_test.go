@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -117,7 +118,7 @@ func (i *inventory) hasCopy(entry *Entry, countsJournal bool) bool {
 // readCopy returns a verified body or nil. A corrupt copy leaves the index.
 func (s *simulation) readCopy(n *simulatedNode, index int) []byte {
 	for _, bodies := range []map[int][]byte{n.data, n.journal} {
-		if body, found := bodies[index]; found && s.segments[index].matchesBody(body) {
+		if body, found := bodies[index]; found && s.segments[index].MatchesBody(body) {
 			return body
 		} else if found {
 			delete(bodies, index)
@@ -384,7 +385,7 @@ func (r *round) repairCopies() {
 				}
 			}
 		}
-		requiredCount := CountRequiredCopies(isHeld && !r.has(heldVideoHasTwoCopies), isCoded && !isHeld)
+		requiredCount := countRequiredCopies(isHeld && !r.has(heldVideoHasTwoCopies), isCoded && !isHeld)
 		if requiredCount == 1 || r.isProtected(holders, requiredCount) {
 			continue // A holder of a row repairs coded video.
 		}
@@ -431,7 +432,7 @@ func (t *task) runEncoder() {
 	journals, isCoded := map[Group][]Entry{}, t.buildInventory(self).isCoded
 	for _, index := range listIndexes(self.journal) {
 		entry := t.segments[index].Entry
-		group := Group{WindowEnd: GetWindowEnd(entry.End, window), ColumnCount: t.columnCount}
+		group := Group{WindowEnd: cluster.GetWindowEnd(entry.End, window), ColumnCount: t.columnCount}
 		if t.has(stripeSpansWindows) {
 			group.WindowEnd = t.now / clock.Time(window) * clock.Time(window)
 		}
@@ -446,7 +447,7 @@ func (t *task) runEncoder() {
 		}
 	}
 	for _, group := range groups {
-		if manifest := r.Pack(group, journals[group]); manifest != nil {
+		for _, manifest := range r.Pack(group, journals[group]) {
 			r.storeStripe(manifest)
 		}
 	}
@@ -466,7 +467,7 @@ func (t *task) moveToData(index int) {
 }
 
 func (r *round) storeStripe(manifest *Manifest) {
-	rows, err := manifest.ComputeRows(Range{Size: manifest.RowBytes}, func(entry *Entry) []byte {
+	rows, err := manifest.computeRows(Range{Size: manifest.RowBytes}, func(entry *Entry) []byte {
 		return r.node.journal[r.findSegment(entry)]
 	})
 	if err != nil {

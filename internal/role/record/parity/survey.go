@@ -43,6 +43,8 @@ type Node struct {
 	Presence              Presence
 	// IsLeaving is set if the view or the node's answer says so.
 	IsLeaving bool
+	// IsDrained means that the node is Awaited for hours, and not for seconds.
+	IsDrained bool
 	// SpareBytes is what repair may still write. Assess deducts its transfers.
 	SpareBytes int64
 	// Data and Journal have the ordered runs of the whole copies.

@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
@@ -73,12 +74,14 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 		DiskFailureTimeout: 100 * time.Millisecond,
 	})
 	require.NoError(c.t, err)
+	decoder := coded.NewDecoder(coded.NewIndex(store), name, env.Client, c)
 	member := &testMember{env, memory, faulty, store, New(env.Server, Config{
-		Name: name, Control: c, Store: store, Client: env.Client, Cipher: env.Cipher, GetTime: env.Clock.Now,
+		Stripes: decoder, Name: name, Control: c, Store: store, Client: env.Client, Cipher: env.Cipher, GetTime: env.Clock.Now,
 		Logger:                env.Logger,
 		DownTimeout:           time.Second,
 		GetAnnouncedWatermark: func(string, uint32) protocol.Watermark { return c.announced },
 	}), func() {
+		decoder.Close()
 		env.Close()
 		_ = store.Close()
 	}, false}
@@ -230,6 +233,8 @@ func (c *testCluster) ListNodes(cluster.Role) []cluster.Node {
 }
 
 func (c *testCluster) GetSettings() cluster.Settings { return c.settings }
+
+func (c *testCluster) GetRevision() int64 { return 1 }
 
 func (c *testCluster) SyncView(context.Context) error { return nil }
 

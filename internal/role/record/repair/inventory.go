@@ -41,7 +41,18 @@ type inventoryQuery struct {
 	RunLimit      int    `cbor:"RunLimit,omitempty"`
 	// Expired is the caller's result of volume.Store.GetExpiredRun, which the receiver adopts.
 	Expired segment.Run `cbor:"Expired,omitzero"`
+	// Selection is zero unless the epoch is coded.
+	Selection runSelection `cbor:"Selection,omitempty"`
 }
+
+// runSelection says which segments an answer's Runs has. The values are part of the wire format.
+type runSelection uint8
+
+const (
+	selectCopies     runSelection = iota
+	selectDataCopies              // see volume.Store.GetDataRuns
+	selectExcused                 // see coded.Index.ListExcusedRuns
+)
 
 // MemberInventory is a node's answer about one epoch.
 type MemberInventory struct {
@@ -62,6 +73,11 @@ type MemberInventory struct {
 	ExpiredSequence uint64 `cbor:"ExpiredSequence,omitempty"`
 	// Retained is what the node's last round found, or nil if that did not have to read the epoch's index.
 	Retained *RetainedSpans `cbor:"Retained,omitempty"`
+	// SettledRevision is set if the node has a stripe with the epoch. It is the revision of the view under which all such
+	// stripes last needed no work, or -1.
+	SettledRevision int64 `cbor:"SettledRevision,omitempty"`
+	// DataRuns and ExcusedRuns are the answers to the other selections, if they were requested.
+	DataRuns, ExcusedRuns []segment.Run `cbor:"-"`
 }
 
 func (r *Repairer) serveInventories(_ context.Context, queries []inventoryQuery) ([]MemberInventory, error) {
@@ -105,6 +121,14 @@ func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInvent
 		answer.Watermark = max(answer.Watermark, announced.Sequence)
 		answer.ExpiredSequence = r.Store.GetExpiredRun(query.Camera, query.Epoch).Last
 		runs := answer.Runs
+		switch query.Selection {
+		case selectDataCopies:
+			runs = r.Store.GetDataRuns(query.Camera, query.Epoch)
+		case selectExcused:
+			runs = r.Stripes.ListExcusedRuns(query.Camera, query.Epoch)
+		case selectCopies:
+			answer.SettledRevision = r.getSettledRevision(query.epochID)
+		}
 		runs = runs[sort.Search(len(runs), func(index int) bool { return runs[index].Last >= query.FirstSequence }):]
 		answer.Runs = runs[:min(len(runs), cmp.Or(max(query.RunLimit, 0), len(runs)))]
 		answer.IsTruncated = len(answer.Runs) < len(runs)
@@ -117,24 +141,25 @@ func (r *Repairer) listLocalInventories(queries []inventoryQuery) []MemberInvent
 type epochMemory struct {
 	watermark uint64
 	// finalInventories has each member's last answer from after the final seal.
-	finalInventories map[string]volume.Inventory
+	finalInventories map[string]MemberInventory
 }
 
 // collectInventories returns the epochs that this node is a member of. Unless it is decommissioning, it asks the
-// other members only about epochs of which it holds segments.
+// other members only about epochs of which it holds segments or parity.
 func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Camera) ([]*EpochInventory, error) {
 	var epochs []*EpochInventory
-	settings := r.Control.GetSettings()
+	settings, heldCopyCount := r.Control.GetSettings(), r.countHeldCopies()
 	for _, camera := range cameras {
 		for _, epoch := range camera.Epochs {
 			if slices.Contains(epoch.Nodeset, r.Name) {
 				e := r.newEpochInventory(camera.ID, epoch)
+				e.hasStripes, e.heldCopyCount = r.Stripes.HasPieces(camera.ID, epoch.Number), heldCopyCount
 				e.expiryTime, epochs = settings.ResolveCamera(&camera).ExpiryTime, append(epochs, e)
 			}
 		}
 	}
 	epochsByMember := map[string][]*EpochInventory{}
-	for index, local := range r.listLocalInventories(r.buildQueries(epochs)) {
+	for index, local := range r.getLocalInventories(epochs) {
 		e := epochs[index]
 		e.getSelf().setAnswer(local)
 		// Only a bound known before the query proves that the answers include every second copy.
@@ -142,7 +167,8 @@ func (r *Repairer) collectInventories(ctx context.Context, cameras []cluster.Cam
 		if e.Epoch.Seal != nil {
 			e.LastSequence = e.Epoch.Seal.LastSequence
 		}
-		needsAnswers := len(local.Runs)+len(local.UnreliableRuns) > 0 || e.getSelf().Node.State == cluster.NodeDecommissioning
+		needsAnswers := len(local.Runs)+len(local.UnreliableRuns) > 0 || e.hasStripes ||
+			e.getSelf().Node.State == cluster.NodeDecommissioning
 		for _, member := range e.Epoch.Nodeset {
 			if member != r.Name && needsAnswers {
 				epochsByMember[member] = append(epochsByMember[member], e)
@@ -193,23 +219,63 @@ func (e *EpochInventory) summarizeAnswers() (memory epochMemory) {
 		memory.watermark = max(memory.watermark, member.Inventory.Watermark)
 		if e.Epoch.IsFinal() && (member.Presence == Answered || member.Presence == Absent) && member.Node.Name != e.Self {
 			if memory.finalInventories == nil {
-				memory.finalInventories = map[string]volume.Inventory{}
+				memory.finalInventories = map[string]MemberInventory{}
 			}
-			memory.finalInventories[member.Node.Name] = member.Inventory.Inventory
+			memory.finalInventories[member.Node.Name] = MemberInventory{
+				Inventory: member.Inventory.Inventory, ExcusedRuns: member.Inventory.ExcusedRuns,
+			}
 		}
 	}
 	return memory
 }
 
-func (r *Repairer) buildQueries(epochs []*EpochInventory) []inventoryQuery {
-	queries := make([]inventoryQuery, len(epochs))
-	for index, e := range epochs {
-		queries[index].epochID = e.getID()
+// countHeldCopies returns cluster.HeldCopyCount, unless too few machines are left.
+func (r *Repairer) countHeldCopies() int {
+	machines := map[string]bool{}
+	for _, node := range r.Control.ListNodes(cluster.RoleRecord) {
+		if !node.IsLeaving() && !node.Capacity.IsWitness {
+			machines[node.Machine] = true
+		}
+	}
+	return max(min(len(machines), cluster.HeldCopyCount), cluster.WriteCopyCount)
+}
+
+// buildQueries returns a query with selectCopies for each epoch, followed by the other selections that this node needs.
+// In that order, a journal copy that is dropped meanwhile is among the excused segments.
+func (r *Repairer) buildQueries(epochs []*EpochInventory) (queries []inventoryQuery) {
+	for _, e := range epochs {
+		query := inventoryQuery{epochID: e.getID()}
 		if !e.Epoch.HasEndedBy(e.expiryTime) {
-			queries[index].Expired = r.Store.GetExpiredRun(e.Camera, e.Epoch.Number)
+			query.Expired = r.Store.GetExpiredRun(e.Camera, e.Epoch.Number)
+		}
+		if queries = append(queries, query); e.hasStripes {
+			queries = append(queries, inventoryQuery{epochID: e.getID(), Selection: selectDataCopies})
+		}
+		if e.Epoch.Parity != nil {
+			queries = append(queries, inventoryQuery{epochID: e.getID(), Selection: selectExcused})
 		}
 	}
 	return queries
+}
+
+// joinSelections returns one answer for each epoch of buildQueries.
+func joinSelections(queries []inventoryQuery, answers []MemberInventory) (joined []MemberInventory) {
+	for index, query := range queries {
+		switch query.Selection {
+		case selectCopies:
+			joined = append(joined, answers[index])
+		case selectDataCopies:
+			joined[len(joined)-1].DataRuns = answers[index].Runs
+		case selectExcused:
+			joined[len(joined)-1].ExcusedRuns = answers[index].Runs
+		}
+	}
+	return joined
+}
+
+func (r *Repairer) getLocalInventories(epochs []*EpochInventory) []MemberInventory {
+	queries := r.buildQueries(epochs)
+	return joinSelections(queries, r.listLocalInventories(queries))
 }
 
 // queryMembers asks all members in parallel.
@@ -227,11 +293,8 @@ func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][
 			continue
 		}
 		calls.Go(func() {
-			answers, err := fetchInventories(ctx, r.inventoryClient, member.Address, r.buildQueries(epochs))
+			err := r.queryMember(ctx, member, epochs)
 			if err == nil {
-				for index, e := range epochs {
-					e.findMember(name).setAnswer(answers[index])
-				}
 				return
 			}
 			mutex.Lock()
@@ -249,12 +312,24 @@ func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][
 	return failures
 }
 
+func (r *Repairer) queryMember(ctx context.Context, member cluster.Node, epochs []*EpochInventory) error {
+	queries := r.buildQueries(epochs)
+	answers, err := fetchInventories(ctx, r.inventoryClient, member.Address, queries)
+	if err != nil {
+		return err
+	}
+	for index, answer := range joinSelections(queries, answers) {
+		epochs[index].findMember(member.Name).setAnswer(answer)
+	}
+	return nil
+}
+
 func (r *Repairer) markAbsent(name string, epochs []*EpochInventory) {
 	for _, e := range epochs {
 		member := e.findMember(name)
 		member.Presence = AbsentUnknown
 		if last, found := r.memory[e.getID()].finalInventories[name]; found {
-			member.Presence, member.Inventory.Inventory = Absent, last
+			member.Presence, member.Inventory = Absent, last
 		}
 	}
 }

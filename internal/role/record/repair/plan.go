@@ -54,6 +54,12 @@ func (m *Member) lists(sequence uint64) bool {
 	return found
 }
 
+// excuses reports whether the member has parity that replaces the second copy of a segment.
+func (m *Member) excuses(sequence uint64) bool {
+	_, found := findRun(m.Inventory.ExcusedRuns, sequence)
+	return found
+}
+
 // listSourceRuns returns the runs from which the member can make a copy. Only Self has unreliable ones.
 func (m *Member) listSourceRuns() []segment.Run {
 	return slices.Concat(m.Inventory.Runs, m.Inventory.UnreliableRuns)
@@ -68,6 +74,10 @@ type EpochInventory struct {
 	// LastSequence is the highest sequence known to be acknowledged, or that includeRemoteSpool found.
 	LastSequence uint64
 	expiryTime   clock.Time // of the camera
+	// hasStripes means that Self has, or is computing, parity of the epoch.
+	hasStripes bool
+	// heldCopyCount is the number of copies of held video, if the epoch is coded.
+	heldCopyCount int
 	// Only RetainedSpans are copied.
 	RetainedSpans
 }
@@ -79,7 +89,7 @@ type Urgency int
 const (
 	// SingleDomain is video with two copies in one failure domain.
 	SingleDomain Urgency = iota
-	// Evacuating is video with two copies, of which a decommissioning node has one.
+	// Evacuating is video that survives the loss of a machine, and lacks a copy outside the decommissioning nodes.
 	Evacuating
 	SingleCopy
 	SingleCopyHeld
@@ -112,7 +122,10 @@ type underReplicatedRange struct {
 	holders []*Member // that have answered
 	staying []cluster.Node
 	urgency Urgency
-	// isWaiting means that an absent member may have the missing copy, and hasAbsentCopy that it has listed it.
+	// copyCount is the required number of copies.
+	copyCount int
+	// isWaiting means that an absent member may have the missing copy or that a holder of parity makes it.
+	// hasAbsentCopy means that an absent member has listed it.
 	isWaiting, hasAbsentCopy bool
 }
 
@@ -198,8 +211,12 @@ func findRun(runs []segment.Run, sequence uint64) (segment.Run, bool) {
 // expired.
 func (e *EpochInventory) listUnderReplicated(holder *Member) (ranges []underReplicatedRange) {
 	var boundaries []uint64
+	heldSpans := e.listHeldCodedSpans(holder)
+	for _, held := range heldSpans {
+		boundaries = append(boundaries, min(held.First, e.LastSequence+1), min(held.End, e.LastSequence+1))
+	}
 	for _, member := range e.Members {
-		for _, run := range member.listSourceRuns() {
+		for _, run := range append(member.listSourceRuns(), member.Inventory.ExcusedRuns...) {
 			boundaries = append(boundaries, min(run.First, e.LastSequence+1), min(run.Last, e.LastSequence)+1)
 		}
 	}
@@ -211,7 +228,10 @@ func (e *EpochInventory) listUnderReplicated(holder *Member) (ranges []underRepl
 		if !isUnreliable && !isReliable {
 			continue
 		}
-		current, needsCopy := e.classifyRange(Span{boundaries[index-1], boundaries[index]})
+		span := Span{boundaries[index-1], boundaries[index]}
+		current, needsCopy := e.classifyRange(span, slices.ContainsFunc(heldSpans, func(held Span) bool {
+			return held.intersect(span).getLength() > 0
+		}))
 		if needsCopy && (isReliable || len(current.holders) == 0) {
 			ranges = append(ranges, current)
 		}
@@ -219,11 +239,28 @@ func (e *EpochInventory) listUnderReplicated(holder *Member) (ranges []underRepl
 	return ranges
 }
 
-// classifyRange takes a span of which each member lists all sequences or none.
-func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange, needsCopy bool) {
-	current.Span = span
+// listHeldCodedSpans returns the spans in which the segments of holder need heldCopyCount copies.
+func (e *EpochInventory) listHeldCodedSpans(holder *Member) []Span {
+	if e.Epoch.Parity == nil {
+		return nil
+	} else if holder.Node.Name == e.Self {
+		return e.HeldSpans
+	}
+	return cmp.Or(holder.Inventory.Retained, &RetainedSpans{}).HeldSpans
+}
+
+// classifyRange takes a span of which each member lists, and excuses, all sequences or none.
+func (e *EpochInventory) classifyRange(span Span, isHeldAndCoded bool) (current underReplicatedRange, needsCopy bool) {
+	current.Span, current.copyCount = span, cluster.WriteCopyCount
+	if isHeldAndCoded {
+		current.copyCount = e.heldCopyCount
+	}
+	isExcused := false
 	for index := range e.Members {
 		member := &e.Members[index]
+		if !isHeldAndCoded && member.excuses(span.First) {
+			isExcused, current.isWaiting = isExcused || member.Presence == Answered, true
+		}
 		switch isListed := member.lists(span.First); {
 		case member.Presence == AbsentUnknown:
 			current.isWaiting = current.isWaiting || member.Node.State != cluster.NodeDraining ||
@@ -238,9 +275,12 @@ func (e *EpochInventory) classifyRange(span Span) (current underReplicatedRange,
 		}
 	}
 	switch {
+	case isExcused:
+		current.urgency = Evacuating
+		return current, len(current.staying) == 0
 	case len(current.holders) < cluster.WriteCopyCount:
 		current.urgency = SingleCopy
-	case len(current.staying) < cluster.WriteCopyCount:
+	case len(current.staying) < current.copyCount:
 		current.urgency = Evacuating
 	default:
 		isInOtherDomain := func(node cluster.Node) bool {
@@ -269,9 +309,11 @@ func (e *EpochInventory) hasLostCopiesSince(instant clock.Time) bool {
 func (e *EpochInventory) arePartnersReplicated() bool {
 	for index := range e.Members {
 		switch member := &e.Members[index]; {
+		case member.Inventory.SettledRevision != 0 && member.Inventory.SettledRevision < e.getSelf().Node.GetStateRevision():
+			return false // A stripe may still count on this node.
 		case member.Node.Name == e.Self || member.Node.IsDeclaredDead():
 		case member.Presence != Answered:
-			if e.getSelf().Node.Capacity.HasFailedDisk {
+			if e.getSelf().Node.Capacity.HasFailedDisk || e.Epoch.Parity != nil && member.Presence != Lost {
 				return false
 			}
 		case slices.ContainsFunc(cmp.Or(member.Inventory.Retained, &RetainedSpans{}).clipExpired(e.listUnderReplicated(member)),

@@ -159,7 +159,7 @@ func TestVideoThatFitsNowhereIsReportedAsSingleCopy(t *testing.T) {
 	var singleCopyCount int64
 	for _, e := range m.epochs {
 		for sequence := uint64(1); sequence <= modelEpochLength; sequence++ {
-			if current, _ := e.classifyRange(Span{sequence, sequence + 1}); len(current.holders) == 1 {
+			if current, _ := e.classifyRange(Span{sequence, sequence + 1}, false); len(current.holders) == 1 {
 				singleCopyCount++
 			}
 		}

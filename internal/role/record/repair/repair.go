@@ -1,10 +1,13 @@
-// Package repair keeps two copies of every acknowledged segment.
+// Package repair keeps two copies of every acknowledged segment, or one copy and parity.
 //
 // Every record node compares its inventory with those of the other members of each nodeset, and sends
 // the segments that lack a second copy to a record node with free space. The holder of the remaining copy does the
 // work, so repair needs no coordinator and no stored state, and all partners of a lost node copy in
 // parallel. A dead, wiped, rolled-back or replaced node, a failed disk and a corrupt segment all look
 // the same: a range that is missing from an inventory.
+//
+// The encoder of a coded epoch also computes the rows of its journal. In each round, the holders of rows assess their
+// stripes, rebuild what is missing, and drop the journal copies that a healthy stripe replaces.
 package repair
 
 import (
@@ -24,6 +27,7 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -32,6 +36,8 @@ import (
 const (
 	// DefaultNetworkShare of the node's network bandwidth is used for repair. See journal/repair-time.md.
 	DefaultNetworkShare = 0.12
+	// decodeRateFactor times that rate is read from other nodes to rebuild shards: 400 MB/s on 10 Gbit/s.
+	decodeRateFactor = 8.0 / 3
 
 	// Rounds start on events. idleInterval bounds the delay when a notification is lost.
 	idleInterval = time.Minute
@@ -51,6 +57,7 @@ type Control interface {
 	GetNode(name string) (cluster.Node, bool)
 	ListNodes(role cluster.Role) []cluster.Node
 	GetSettings() cluster.Settings
+	GetRevision() int64
 	ExtendNodeset(ctx context.Context, cameraID string, epochNumber uint32, member string) (cluster.Epoch, error)
 	FetchRepairTargets(ctx context.Context) ([]cluster.RepairTarget, error)
 	SyncView(ctx context.Context) error
@@ -62,6 +69,7 @@ type Config struct {
 	Name    string // of this node
 	Control Control
 	Store   *volume.Store
+	Stripes *coded.Decoder
 	Client  *rpc.Client
 	Cipher  *segment.Cipher
 	GetTime func() clock.Time
@@ -81,6 +89,7 @@ type Repairer struct {
 	inventoryClient *rpc.Client
 	sendLimiter     *rate.Limiter
 	receiveLimiter  *rate.Limiter
+	decodeLimiter   *rate.Limiter
 	receiveWindow   *semaphore.Weighted
 	roundRequests   chan struct{}
 	logLimiter      rate.Sometimes
@@ -93,6 +102,13 @@ type Repairer struct {
 	lossAnnouncedAt atomic.Int64
 	// retainedSpans has the results of findRetainedSpans in the last round.
 	retainedSpans atomic.Pointer[map[epochID]*RetainedSpans]
+	// unfinishedStripe is the row name of the stripe whose rows the encoder is storing.
+	unfinishedStripe atomic.Value
+	// stripeProgress is that of the last round.
+	stripeProgress atomic.Pointer[stripeProgress]
+	// receivedShardAt is the clock.Time at which the node last stored a rebuilt shard.
+	receivedShardAt atomic.Int64
+
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
 	memory       map[epochID]epochMemory
 	failingSince map[string]time.Time
@@ -104,14 +120,17 @@ func New(server *rpc.Server, config Config) *Repairer {
 	r := &Repairer{
 		Config: config, sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
 		inventoryClient: config.Client.Clone(), receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
+		decodeLimiter: rate.NewLimiter(min(limit*decodeRateFactor, rate.Inf), burstBytes),
 		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
 	r.reservation.refresh.Interval, r.evacuationLimiter.Interval = callTimeout, maxRetryInterval
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
+	r.stripeProgress.Store(&stripeProgress{})
 	r.startedAt = r.GetTime()
 	r.lossAnnouncedAt.Store(int64(r.startedAt))
 	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)
 	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
+	getRows.Handle(server, rpc.FromRecord, r.serveRows)
 	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)
 	copyProtocol.Handle(server, rpc.FromRecord, r.receiveCopies)
 	return r
@@ -128,6 +147,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	var notifier sync.WaitGroup
 	defer notifier.Wait()
 	notifier.Go(func() { r.announceLosses(ctx) })
+	notifier.Go(func() { r.runEncoder(ctx) })
 	retries := &backoff.ExponentialBackOff{InitialInterval: minRetryInterval, MaxInterval: maxRetryInterval, Multiplier: 2}
 	wasRequested := true
 	for ctx.Err() == nil {
@@ -188,8 +208,9 @@ func (r *Repairer) mayWriteToOneDomain(camera cluster.Camera) bool {
 func (r *Repairer) GetReport() cluster.RepairReport {
 	report := r.progress.getReport()
 	report.LossAnnouncedAt = clock.Time(r.lossAnnouncedAt.Load())
-	if report.RoundStartedAt == 0 { // The backlog is unknown until the first round.
-		report.PendingBytes = 1
+	// The backlog is unknown until the first round, and a rebuilt segment may be held.
+	if report.RoundStartedAt <= clock.Time(r.receivedShardAt.Load()) {
+		report.PendingBytes = max(report.PendingBytes, 1)
 	}
 	return report
 }

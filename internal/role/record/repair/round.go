@@ -31,6 +31,7 @@ type round struct {
 	unplacedBytes int64
 	isIncomplete  bool
 	retained      map[epochID]*RetainedSpans
+	stripes       stripeRound
 
 	failureMutex sync.Mutex
 	firstFailure error
@@ -40,10 +41,12 @@ type round struct {
 // runRound compares inventories and copies for a limited time.
 func (r *Repairer) runRound(ctx context.Context) (isComplete, hasProgressed bool) {
 	work := &round{Repairer: r, retained: map[epochID]*RetainedSpans{}, backlog: cluster.RepairReport{RoundStartedAt: r.GetTime()}}
+	work.beginStripeRound(ctx)
 	cameras := r.Control.ListCameras()
 	slices.SortFunc(cameras, func(a, b cluster.Camera) int { return cmp.Compare(a.ID, b.ID) })
 	epochs, err := r.collectInventories(ctx, cameras)
 	work.recordFailure(err)
+	work.assessStripes(ctx, cameras, epochs)
 	for _, inventory := range epochs {
 		index, _ := slices.BinarySearchFunc(cameras, inventory.Camera, func(camera cluster.Camera, id string) int {
 			return cmp.Compare(camera.ID, id)
@@ -56,8 +59,10 @@ func (r *Repairer) runRound(ctx context.Context) (isComplete, hasProgressed bool
 	}
 	r.progress.setBacklog(work.backlog)
 	r.retainedSpans.Store(new(work.retained))
+	work.dropJournals(ctx)
 	work.leaveNodesets(ctx)
 	hasProgressed = work.runJobs(ctx)
+	hasProgressed = work.rebuildShards(ctx) || hasProgressed
 	if ctx.Err() == nil {
 		work.reportFailures()
 	}
@@ -96,7 +101,7 @@ func (r *round) addEpoch(ctx context.Context, camera *cluster.Camera, inventory 
 
 	epoch := &inventory.Epoch
 	canGrow := !epoch.IsFinal()
-	if canGrow || err != nil {
+	if canGrow || err != nil || r.stripes.progress.pendingEpochs[inventory.getID()] {
 		pendingBytes = max(pendingBytes, 1)
 	}
 	for _, member := range inventory.Members {
@@ -118,17 +123,21 @@ func (r *round) addEpoch(ctx context.Context, camera *cluster.Camera, inventory 
 // planEpoch reads the index and asks control only for an epoch that lacks a copy.
 func (r *round) planEpoch(ctx context.Context, camera *cluster.Camera, inventory *EpochInventory) (Plan, error) {
 	r.dropExpiredUnreliableRuns(camera, inventory)
-	ranges := inventory.listUnderReplicated(inventory.getSelf())
-	if len(ranges) == 0 {
+	mayNeedThirdCopy := inventory.Epoch.Parity != nil && len(inventory.getSelf().Inventory.Runs) > 0 && len(camera.Holds) > 0
+	if !mayNeedThirdCopy && len(inventory.listUnderReplicated(inventory.getSelf())) == 0 {
 		return Plan{IsReplicated: true}, nil
 	}
 	if err := r.findRetainedSpans(ctx, camera.Holds, inventory); err != nil {
 		return Plan{}, fmt.Errorf("read the index of epoch %d of camera %q: %w", inventory.Epoch.Number, camera.ID, err)
 	}
 	r.retained[inventory.getID()] = new(inventory.RetainedSpans)
-	if len(inventory.clipExpired(ranges)) == 0 {
+	if len(inventory.clipExpired(inventory.listUnderReplicated(inventory.getSelf()))) == 0 {
 		return Plan{IsReplicated: true}, nil
 	}
+	return PlanEpoch(inventory, r.getTargets(ctx)), nil
+}
+
+func (r *round) getTargets(ctx context.Context) *Targets {
 	if r.targets == nil {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -138,7 +147,7 @@ func (r *round) planEpoch(ctx context.Context, camera *cluster.Camera, inventory
 		}
 		r.targets = NewTargets(nodes)
 	}
-	return PlanEpoch(inventory, r.targets), nil
+	return r.targets
 }
 
 // leaveNodesets makes the calls that can start within maxRoundTime.

@@ -18,12 +18,17 @@ import (
 // copyStream carries a round's copies to one destination. Its first error ends it.
 type copyStream struct {
 	destination cluster.RepairTarget
+	kind        byte // of the frames
 	hasFailed   atomic.Bool
 
 	mutex sync.Mutex
 	conn  *rpc.FrameConn // nil until the first segment
 	// joinedEpochs has the result of adding the destination to each nodeset.
 	joinedEpochs map[epochID]error
+}
+
+func newCopyStream(destination cluster.RepairTarget, kind byte) *copyStream {
+	return &copyStream{destination: destination, kind: kind, joinedEpochs: map[epochID]error{}}
 }
 
 // runJobs copies for maxRoundTime, one urgency after another and from every disk at once.
@@ -49,7 +54,7 @@ func (r *round) sendCopies(ctx context.Context, jobs []Job, deadline time.Time) 
 	for index, job := range jobs {
 		ranges[index] = volume.SequenceRange{Camera: job.Camera, Epoch: job.Epoch, First: job.First, End: job.End}
 		if streams[job.Destination.Name] == nil {
-			streams[job.Destination.Name] = &copyStream{destination: job.Destination, joinedEpochs: map[epochID]error{}}
+			streams[job.Destination.Name] = newCopyStream(job.Destination, frameSegment)
 		}
 	}
 	r.Store.RunSweep(ctx, volume.Sweep{
@@ -68,6 +73,11 @@ func (r *round) sendCopies(ctx context.Context, jobs []Job, deadline time.Time) 
 			}
 		},
 	})
+	return r.finishStreams(streams)
+}
+
+// finishStreams reports whether a destination has stored all that it was sent.
+func (r *round) finishStreams(streams map[string]*copyStream) (hasSucceeded bool) {
 	var results sync.WaitGroup
 	var successCount atomic.Int64
 	for _, stream := range streams {
@@ -85,15 +95,30 @@ func (r *round) sendCopies(ctx context.Context, jobs []Job, deadline time.Time) 
 	return successCount.Load() > 0
 }
 
-func (r *Repairer) sendSegment(ctx context.Context, stream *copyStream, item segment.Segment, urgency Urgency) (err error) {
+func (r *Repairer) sendSegment(ctx context.Context, stream *copyStream, item segment.Segment, urgency Urgency) error {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.hasFailed.Load() {
 		return nil // The failure is recorded.
 	}
-	if err := r.joinNodeset(ctx, stream, epochID{item.Camera, item.Epoch}); err != nil {
+	if !isRow(item.Header) {
+		if err := r.joinNodeset(ctx, stream, epochID{item.Camera, item.Epoch}); err != nil {
+			return err
+		}
+	}
+	if err := waitForBytes(ctx, r.sendLimiter, len(item.Body.Bytes)); err != nil {
+		stream.hasFailed.Store(true)
 		return err
 	}
+	if err := r.writeSegment(ctx, stream, item); err != nil {
+		return err
+	}
+	r.progress.recordCopy(int64(len(item.Body.Bytes)), urgency)
+	return nil
+}
+
+// writeSegment connects if necessary, until ctx ends. The caller holds stream.mutex or is the stream's only user.
+func (r *Repairer) writeSegment(ctx context.Context, stream *copyStream, item segment.Segment) (err error) {
 	defer func() { stream.hasFailed.Store(err != nil) }()
 	if stream.conn == nil {
 		dialContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -105,14 +130,7 @@ func (r *Repairer) sendSegment(ctx context.Context, stream *copyStream, item seg
 		stream.conn = conn
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}
-	if err := waitForBytes(ctx, r.sendLimiter, len(item.Body.Bytes)); err != nil {
-		return err
-	}
-	if err := writeFrame(stream.conn, frameSegment, segment.AppendHeader(nil, item.Header), item.Body.Bytes); err != nil {
-		return err
-	}
-	r.progress.recordCopy(int64(len(item.Body.Bytes)), urgency)
-	return nil
+	return writeFrame(stream.conn, stream.kind, segment.AppendHeader(nil, item.Header), item.Body.Bytes)
 }
 
 // joinNodeset makes the destination a member of an epoch, where readers look for the copy. The caller holds stream.mutex.

@@ -89,13 +89,14 @@ func (t *Targets) newSelector(inventory *EpochInventory, missing *underReplicate
 	if missing.urgency == SingleDomain {
 		s.reservedShare = reservedShareForSpread
 	}
-	s.mayTakeReservedBytes = missing.urgency == SingleCopyHeld || slices.ContainsFunc(inventory.Members,
-		func(member Member) bool { return member.Node.State == cluster.NodeDecommissioning })
+	s.mayTakeReservedBytes = missing.urgency == SingleCopyHeld || missing.copyCount > cluster.WriteCopyCount ||
+		slices.ContainsFunc(inventory.Members,
+			func(member Member) bool { return member.Node.State == cluster.NodeDecommissioning })
 	for _, target := range t.nodes {
 		member := inventory.findMember(target.Name)
 		next := candidate{RepairTarget: target, isMember: member != nil, isInOtherDomain: !missing.hasCopyIn(target.Domain)}
 		switch {
-		case missing.hasCopyOn(target.Machine), !next.isInOtherDomain && len(missing.staying) >= cluster.WriteCopyCount:
+		case missing.hasCopyOn(target.Machine), !next.isInOtherDomain && len(missing.staying) >= missing.copyCount:
 		case member == nil && (!t.isComplete || !inventory.Epoch.IsFinal()): // Fencing needs a fixed nodeset.
 		case member != nil && (member.Presence != Answered || member.Node.State != cluster.NodeActive ||
 			!member.Inventory.IsWritable || member.lists(missing.First)):

@@ -25,6 +25,9 @@ const (
 	frameSegment byte = iota + 1 // an encoded header and the stored body
 	frameEnd                     // empty
 	frameResult                  // an error message, or empty when every segment is durable
+	// These are like frameSegment, since cluster.FormatVersion3.
+	frameShard  // a segment or a chunk of a row that restores a stripe
+	frameNewRow // a chunk of an encoder's second row, which is part of recording
 )
 
 const (
@@ -65,17 +68,22 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
 	var pending sync.WaitGroup
 	var firstFailure atomic.Value
+	rows, hasShard := map[epochID]bool{}, false
 	for {
 		kind, payload, err := readFrame(conn)
 		if err != nil {
 			return
 		}
-		if kind != frameSegment {
+		if kind != frameSegment && kind != frameShard && kind != frameNewRow {
 			payload.Release()
 			break
 		}
+		if header, _, _ := segment.ParseHeader(payload.Bytes); isRow(header) {
+			rows[epochID{header.Camera, header.Epoch}] = true
+		}
+		hasShard = hasShard || kind == frameShard
 		pending.Add(1)
-		r.storeCopy(ctx, payload, func(err error) {
+		r.storeCopy(ctx, kind, payload, func(err error) {
 			if err != nil {
 				firstFailure.CompareAndSwap(nil, err.Error())
 			}
@@ -83,18 +91,34 @@ func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
 		})
 	}
 	pending.Wait()
+	for id := range rows {
+		if err := r.Stripes.LoadRow(ctx, id.Camera, id.Epoch); err != nil {
+			firstFailure.CompareAndSwap(nil, err.Error())
+		}
+	}
+	if hasShard {
+		r.receivedShardAt.Store(int64(r.GetTime()))
+		r.RequestRound()
+	}
 	message, _ := firstFailure.Load().(string)
 	_ = writeFrame(conn, frameResult, []byte(message)) // The sender treats a missing result as a failure.
 }
 
+func isRow(header segment.Header) bool {
+	_, _, found := volume.ParseRowName(header.Camera)
+	return found
+}
+
 // storeCopy takes over payload and calls done once.
-func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, done func(error)) {
+func (r *Repairer) storeCopy(ctx context.Context, kind byte, payload *bufferpool.Buffer, done func(error)) {
 	header, body, err := segment.ParseHeader(payload.Bytes)
 	payload.Bytes = body
 	item, weight := segment.Segment{Header: header, Body: payload}, int64(max(len(body), minSegmentWeight))
-	if err == nil {
-		err = errors.Join(r.checkPlacement(ctx, header), r.Cipher.Verify(item),
-			waitForBytes(ctx, r.receiveLimiter, len(body)))
+	if err == nil && !isRow(header) { // The store verifies the checksum of a row.
+		err = errors.Join(r.checkPlacement(ctx, header), r.Cipher.Verify(item))
+	}
+	if err == nil && kind != frameNewRow {
+		err = waitForBytes(ctx, r.receiveLimiter, len(body))
 	}
 	if err == nil {
 		err = r.receiveWindow.Acquire(ctx, weight)
@@ -105,7 +129,11 @@ func (r *Repairer) storeCopy(ctx context.Context, payload *bufferpool.Buffer, do
 		return
 	}
 	isEvacuated := r.hasDecommissioningMember(header)
-	r.Store.AppendRepaired(item, func(err error) {
+	appendCopy := r.Store.AppendShard
+	if kind == frameSegment {
+		appendCopy = r.Store.AppendRepaired
+	}
+	appendCopy(item, func(err error) {
 		r.receiveWindow.Release(weight)
 		if isEvacuated { // If both holders leave, this node is the source of the second copy.
 			r.evacuationLimiter.Do(r.RequestRound)

@@ -11,12 +11,14 @@ import (
 	"reflect"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/volume"
 )
 
@@ -29,9 +31,11 @@ type Control interface {
 	MergeControlSnapshot(ctx context.Context, snapshot controlclient.ControlSnapshot) error
 }
 
-// Follower passes the control state to a store. One goroutine calls Update and HasPendingHold.
+// Follower passes the control state to a store. One goroutine calls Update, HasPendingHold and SumLifetimeRevisions.
 type Follower struct {
-	store *volume.Store
+	name    string // of this node
+	store   *volume.Store
+	stripes *coded.Index
 	// snapshot is what the store obeys, and policy its translation.
 	snapshot controlclient.ControlSnapshot
 	policy   volume.Policy
@@ -43,8 +47,8 @@ type Follower struct {
 
 // NewFollower applies the newest snapshot on the store's disks, so that a node without control deletes only what control
 // has already allowed.
-func NewFollower(store *volume.Store) (*Follower, error) {
-	f, stored := &Follower{store: store, newestVideo: store.GetNewestVideo()}, store.GetRecoveredRecord()
+func NewFollower(name string, store *volume.Store, stripes *coded.Index) (*Follower, error) {
+	f, stored := &Follower{name: name, store: store, stripes: stripes, newestVideo: store.GetNewestVideo()}, store.GetRecoveredRecord()
 	if stored.Revision == 0 {
 		return f, nil
 	}
@@ -55,7 +59,7 @@ func NewFollower(store *volume.Store) (*Follower, error) {
 		return nil, fmt.Errorf("decode the control record on the disks: %w", err)
 	}
 	f.newestVideo = max(f.newestVideo, clock.Time(stored.Revision*1000)) // A revision is a time in microseconds.
-	f.policy = buildPolicy(f.snapshot, stored.Data)
+	f.policy = f.buildPolicy(f.snapshot, stored.Data)
 	store.RestorePolicy(f.policy)
 	f.settings.Store(new(f.snapshot.Settings))
 	return f, nil
@@ -83,7 +87,7 @@ func (f *Follower) Update(ctx context.Context, control Control) error {
 	if err != nil {
 		return fmt.Errorf("encode the control record: %w", err)
 	}
-	f.snapshot, f.policy = view, buildPolicy(view, append([]byte{recordVersion}, data...))
+	f.snapshot, f.policy = view, f.buildPolicy(view, append([]byte{recordVersion}, data...))
 	f.settings.Store(&view.Settings)
 	f.store.SetPolicy(f.policy)
 	return nil
@@ -100,6 +104,22 @@ func (f *Follower) HasPendingHold() bool {
 	return slices.ContainsFunc(f.snapshot.Cameras, func(camera *cluster.Camera) bool {
 		return slices.ContainsFunc(camera.Holds, func(hold cluster.Hold) bool { return hold.IsPending })
 	})
+}
+
+// SumLifetimeRevisions returns a value that changes with the retention and the holds of the cameras that have coded epochs.
+func (f *Follower) SumLifetimeRevisions() (sum int64) {
+	for _, camera := range f.snapshot.Cameras {
+		if !camera.HasCodedEpoch() {
+			continue
+		}
+		sum += camera.RetentionChange.Revision + f.snapshot.Settings.RetentionRevision
+		for _, hold := range camera.Holds {
+			if sum += hold.Revision; hold.IsPending { // Until then, an encoder may drop a copy that a round has counted.
+				sum++
+			}
+		}
+	}
+	return sum
 }
 
 // findDifference returns snapshot with only the cameras and access copies that differ from those of view.
@@ -120,9 +140,9 @@ func findDifference(snapshot, view controlclient.ControlSnapshot) controlclient.
 	return snapshot
 }
 
-func buildPolicy(snapshot controlclient.ControlSnapshot, data []byte) volume.Policy {
+func (f *Follower) buildPolicy(snapshot controlclient.ControlSnapshot, data []byte) volume.Policy {
 	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
-	expiries := map[string]volume.CameraExpiry{}
+	expiries, windows := map[string]volume.CameraExpiry{}, map[string]map[uint32]time.Duration{}
 	for _, camera := range snapshot.Cameras {
 		expiryTime := snapshot.Settings.ResolveCamera(camera).ExpiryTime
 		if camera.Spec.Retention != 0 || expiryTime != snapshot.Settings.ExpiryTime {
@@ -131,6 +151,12 @@ func buildPolicy(snapshot controlclient.ControlSnapshot, data []byte) volume.Pol
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
 		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
 		for _, epoch := range camera.Epochs {
+			if epoch.Parity != nil && epoch.Parity.Encoder == f.name && epoch.Seal == nil {
+				if windows[camera.ID] == nil {
+					windows[camera.ID] = map[uint32]time.Duration{}
+				}
+				windows[camera.ID][epoch.Number] = epoch.Parity.Window
+			}
 			if !epoch.HasEndedBy(expiryTime) {
 				unexpiredEpochs[camera.ID] = append(unexpiredEpochs[camera.ID], epoch.Number)
 			}
@@ -139,7 +165,7 @@ func buildPolicy(snapshot controlclient.ControlSnapshot, data []byte) volume.Pol
 	return volume.Policy{
 		ExpiryTime: snapshot.Settings.ExpiryTime, Retention: snapshot.Settings.Retention, Holds: listHolds(snapshot.Cameras),
 		Weights: weights, BytesPerSecond: rates, UnexpiredEpochs: unexpiredEpochs,
-		CameraExpiries: expiries, Record: volume.Record{Revision: snapshot.Revision, Data: data},
+		CameraExpiries: expiries, JournalWindows: windows, Record: volume.Record{Revision: snapshot.Revision, Data: data},
 	}
 }
 

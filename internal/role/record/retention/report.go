@@ -8,6 +8,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // usageBucketCount makes a bucket about as large as a volume of a node with one disk.
@@ -30,6 +31,10 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 	for index, query := range queries {
 		// In this order, a segment that is deleted meanwhile is covered by Deleted.
 		inventory := f.store.GetInventory(query.Camera, query.Epoch)
+		if codedRuns := f.stripes.ListRecoverableRuns(query.Camera, query.Epoch); len(codedRuns) > 0 {
+			inventory.Runs = segment.MergeRuns(append(codedRuns, inventory.Runs...))
+			inventory.Watermark = max(inventory.Watermark, f.stripes.GetWatermark(query.Camera, query.Epoch).Sequence)
+		}
 		deleted, cause := f.store.GetLastDeletion(query.Camera)
 		eviction := f.store.GetEviction(query.Camera)
 		answers[index] = controlclient.EpochInventory{
@@ -52,8 +57,7 @@ func (f *Follower) listStoredParts(query controlclient.InventoryQuery, bounds cl
 	if bounds.End == 0 {
 		return nil
 	}
-	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, bounds, maxStoredPartCount) // It never fails.
-	for _, run := range runs {
+	for _, run := range f.listRuns(query, bounds, maxStoredPartCount) {
 		if run.Interval().Overlaps(bounds) {
 			parts = append(parts, clock.Interval{Start: max(run.Start, bounds.Start), End: min(run.End, bounds.End)})
 		}
@@ -62,11 +66,16 @@ func (f *Follower) listStoredParts(query controlclient.InventoryQuery, bounds cl
 }
 
 func (f *Follower) findStoredPart(query controlclient.InventoryQuery, hold clock.Interval) (stored clock.Interval) {
-	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, hold, math.MaxInt32) // It never fails.
-	for _, run := range runs {
+	for _, run := range f.listRuns(query, hold, math.MaxInt32) {
 		if run.Interval().Overlaps(hold) {
 			stored = clock.Interval{Start: cmp.Or(stored.Start, max(run.Start, hold.Start)), End: min(run.End, hold.End)}
 		}
 	}
 	return stored
+}
+
+// listRuns is volume.Store.ListRuns with the coded segments.
+func (f *Follower) listRuns(query controlclient.InventoryQuery, interval clock.Interval, limit int) []segment.Run {
+	runs, _ := f.store.ListRuns(context.Background(), query.Camera, query.Epoch, interval, limit) // It never fails.
+	return segment.MergeRuns(append(runs, f.stripes.ListRuns(query.Camera, query.Epoch, interval, limit)...))
 }

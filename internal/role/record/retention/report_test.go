@@ -9,6 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/testutil/videologtest"
 )
@@ -26,7 +27,7 @@ func TestInventoryListsTheStoredPartsOfALostTail(t *testing.T) {
 		store.Append(stored, func(err error) { result <- err })
 		require.NoError(t, <-result)
 	}
-	follower, err := NewFollower(store)
+	follower, err := NewFollower("record-0", store, coded.NewIndex(store))
 	require.NoError(t, err)
 	answer := follower.ListInventories([]controlclient.InventoryQuery{{Camera: "camera", Epoch: 2, LostTail: clock.Interval{Start: 10, End: 40}}})[0]
 	require.Len(t, answer.Runs, 1, "a run spans the hole")

@@ -18,6 +18,7 @@ type write struct {
 	segment.Segment
 	checksum uint32 // of the stored bytes
 	isRepair bool
+	isShard  bool // see AppendShard
 	mayEvict bool // set by admitLiveWrite
 	done     func(error)
 	reported atomic.Bool
@@ -51,6 +52,12 @@ func (s *Store) Append(item segment.Segment, done func(error)) {
 // with ErrDiskFull instead.
 func (s *Store) AppendRepaired(item segment.Segment, done func(error)) {
 	s.submit(&write{Segment: item, isRepair: true, done: done})
+}
+
+// AppendShard is AppendRepaired for a part of a stripe. Only a copy that GetDataRuns lists makes it a duplicate, and it is
+// not charged to the camera's budget, within which it was coded.
+func (s *Store) AppendShard(item segment.Segment, done func(error)) {
+	s.submit(&write{Segment: item, isRepair: true, isShard: true, done: done})
 }
 
 func (s *Store) submit(pending *write) {
@@ -98,7 +105,7 @@ func (s *Store) tryEnqueue(pending *write) (isQueued bool, err error) {
 		return false, ErrClosed
 	}
 	if stored := s.findExtent(streamKey{pending.Camera, pending.Epoch}, pending.Sequence); stored != nil &&
-		stored.isReliable() {
+		stored.isReliable() && (!pending.isShard || isRowName(pending.Camera) || stored.stream.hasDataCopy(pending.Sequence)) {
 		if pending.Start < stored.start || pending.End > stored.end {
 			return false, fmt.Errorf("%w %s of camera %q: it starts at %s, and this ID is stored between %s and %s",
 				segment.ErrCorrupt, segment.FormatID(pending.Epoch, pending.Sequence), pending.Camera, pending.Start,

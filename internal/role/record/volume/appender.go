@@ -120,7 +120,10 @@ func (a *appender) createVolume() error {
 	s.mutex.Lock()
 	d.volumeCounter++
 	a.targetSize = min(d.getFullVolumeSize(), max(vfs.RoundUp(d.usedBytes/volumesPerUsedSpace), firstVolumeSize))
-	v := &volume{disk: d, ownRetention: a.class.ownRetention, tier: a.class.tier, id: uint64(d.volumeCounter)<<32 | uint64(rand.Uint32())}
+	v := &volume{
+		disk: d, ownRetention: a.class.ownRetention, tier: a.class.tier, windowEnd: a.class.windowEnd,
+		id: uint64(d.volumeCounter)<<32 | uint64(rand.Uint32()),
+	}
 	s.mutex.Unlock()
 	file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Create|vfs.Direct)
 	if err != nil {
@@ -176,7 +179,8 @@ func (a *appender) isVolumeComplete() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maxAge := a.getMaxAge()
-	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge || a.volume.needsClosing
+	return a.volume.segmentCount >= maxVolumeSegments || time.Since(a.openedAt) >= maxAge || a.volume.needsClosing ||
+		a.class.tier == tierJournal && s.isWindowClosed(a.class.windowEnd)
 }
 
 // closeVolume hands the open volume, if any, to the indexer.

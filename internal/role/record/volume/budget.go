@@ -20,7 +20,19 @@ const (
 	tierBurst
 	// tierExcess exceeds the budget on this node alone.
 	tierExcess
+	// tierJournal is reserved video that an encoder keeps until parity replaces it, and tierRows is that parity. Both are
+	// evicted like tierReserved.
+	tierJournal
+	tierRows
 )
+
+// getExcessLevel returns the tier by which a volume is evicted.
+func (t budgetTier) getExcessLevel() budgetTier {
+	if t > tierExcess {
+		return tierReserved
+	}
+	return t
+}
 
 const (
 	// A camera is within its bitrate up to rateTolerance times that, plus framingBytesPerSecond for the headers of frames.

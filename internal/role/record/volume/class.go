@@ -22,18 +22,31 @@ type deletionClass struct {
 	// ageStart is set for repaired copies: the start of their part of the retention. It is zero for expired video, which
 	// only holds keep, and without a retention.
 	ageStart clock.Time
+	// windowEnd is set for tierJournal.
+	windowEnd clock.Time
 }
 
 // classifyWrite charges the camera's budget. The caller holds Store.mutex.
 func (s *Store) classifyWrite(pending *write) deletionClass {
-	if s.policy == nil {
+	if s.policy == nil && isRowName(pending.Camera) {
+		return deletionClass{tier: tierRows}
+	} else if s.policy == nil {
 		return deletionClass{}
 	}
-	class := deletionClass{
-		ownRetention: s.policy.CameraExpiries[pending.Camera].OwnRetention,
-		tier:         s.chargeBudget(pending.Header, len(pending.Body.Bytes)),
+	class := deletionClass{ownRetention: s.getOwnRetention(pending.Camera)}
+	if isRowName(pending.Camera) {
+		class.tier = tierRows
+	} else if !pending.isShard {
+		class.tier = s.chargeBudget(pending.Header, len(pending.Body.Bytes))
 	}
-	if limit := s.policy.getExpiry(pending.Camera); pending.isRepair && limit.retention >= ageClassCount &&
+	if windowEnd := s.findJournalWindow(pending); windowEnd != 0 && class.tier == tierReserved {
+		class.tier, class.windowEnd = tierJournal, windowEnd
+	}
+	limit := s.policy.getExpiry(pending.Camera)
+	if class.tier == tierRows {
+		limit = expiry{retention: cmp.Or(class.ownRetention, s.policy.Retention)}
+	}
+	if pending.isRepair && limit.retention >= ageClassCount &&
 		pending.End > limit.time {
 		class.ageStart = pending.End - pending.End%clock.Time(limit.retention/ageClassCount)
 	}
@@ -87,7 +100,7 @@ func (a *appender) getMaxAge() time.Duration {
 	}
 	retention := cmp.Or(a.class.ownRetention, policy.Retention)
 	switch {
-	case retention == 0:
+	case retention == 0, a.class.tier == tierJournal:
 		return maxVolumeAge
 	case a.class == deletionClass{}:
 		return min(maxVolumeAge, retention/volumesPerRetention)

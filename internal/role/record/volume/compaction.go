@@ -14,7 +14,7 @@ import (
 // needsCompaction excludes a volume of one retention, whose video expires within the time for which it was open. The
 // caller holds Store.mutex.
 func (v *volume) needsCompaction() bool {
-	if !v.isDeletable() || v.state < volumeIndexed || v.disk.lastError != nil {
+	if !v.isDeletable() || v.tier > tierExcess || v.state < volumeIndexed || v.disk.lastError != nil {
 		return false
 	}
 	var keptBytes int64

@@ -35,6 +35,24 @@ func (p *Policy) getExpiry(camera string) expiry {
 	return expiry{p.ExpiryTime, p.Retention}
 }
 
+// GetExpiryTime returns the expiry time that the store obeys for a camera.
+func (s *Store) GetExpiryTime(camera string) clock.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.policy == nil {
+		return 0
+	}
+	return s.policy.getExpiry(camera).time
+}
+
+// getOwnRetention returns the CameraExpiry.OwnRetention of a camera or a row. The caller holds Store.mutex.
+func (s *Store) getOwnRetention(camera string) time.Duration {
+	if ownRetention, _, isRow := ParseRowName(camera); isRow || s.policy == nil {
+		return ownRetention
+	}
+	return s.policy.CameraExpiries[camera].OwnRetention
+}
+
 // expirySet has the earliest expiry among the cameras of each CameraExpiry.OwnRetention. Its address identifies one
 // version of the policy's expiry times and retentions.
 type expirySet struct{ byRetention map[time.Duration]expiry }
@@ -82,12 +100,8 @@ func (v *volume) listParts() []volumePart {
 	if v.parts != nil {
 		return v.parts
 	}
-	var cameraExpiries map[string]CameraExpiry
-	if policy := v.disk.store.policy; policy != nil {
-		cameraExpiries = policy.CameraExpiries
-	}
 	for _, e := range v.extents {
-		retention := cameraExpiries[e.stream.camera].OwnRetention
+		retention := v.disk.store.getOwnRetention(e.stream.camera)
 		index := slices.IndexFunc(v.parts, func(part volumePart) bool { return part.ownRetention == retention })
 		if index < 0 {
 			index, v.parts = len(v.parts), append(v.parts, volumePart{ownRetention: retention, interval: e.getRun().Interval()})
@@ -111,8 +125,12 @@ func (v *volume) isCoveredByPolicy() bool {
 	return v.disk.store.policy != nil && (v.wasClosedAtPolicy || v.getCounter() < v.disk.expiryCounterLimit)
 }
 
-// isExpired reports whether each part of a covered volume ends at or before its deletion time.
+// isExpired reports whether each part of a covered volume ends at or before its deletion time. Rows leave only by
+// DropRow, because the cameras of a stripe can change their retention.
 func (v *volume) isExpired() bool {
+	if v.tier == tierRows {
+		return v.disk.store.policy != nil && v.state != volumeOpen && len(v.extents) == 0
+	}
 	return v.isCoveredByPolicy() &&
 		!v.hasPart(func(video clock.Interval, limit expiry) bool { return video.End > limit.getDeletionTime() })
 }
@@ -134,5 +152,5 @@ func (v *volume) getEvictionRank() (rank clock.Time) {
 		}
 		rank = max(rank, part.interval.End)
 	}
-	return cmp.Or(rank, v.interval.End).Add(-time.Duration(v.tier) * time.Duration(cluster.MaxRetention))
+	return cmp.Or(rank, v.interval.End).Add(-time.Duration(v.tier.getExcessLevel()) * time.Duration(cluster.MaxRetention))
 }

@@ -122,6 +122,9 @@ func (s *Store) linkExtent(v *volume, key streamKey, added *extent, watermark ui
 		s.streams[key] = t
 	}
 	added.stream, added.volume = t, v
+	if isRowName(key.camera) && v.tier != tierRows {
+		v.tier = tierRows // A volume without an index or a checkpoint has no stored tier.
+	}
 	position := len(t.extents)
 	if position > 0 && t.extents[position-1].first > added.first {
 		position = t.countStartingBy(added.first)

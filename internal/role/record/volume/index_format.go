@@ -68,7 +68,7 @@ func parseIndexFile(data []byte, volumeID uint64) (result indexFile, handles []b
 
 func (d *decoder) readTier() budgetTier {
 	tier := d.readVarint()
-	d.require(0 <= tier && tier <= int64(tierExcess))
+	d.require(0 <= tier && tier <= int64(tierRows))
 	return budgetTier(tier)
 }
 

@@ -89,7 +89,7 @@ func (d *disk) dropOverdueExtents() {
 func (v *volume) needsTrimming(version policyVersion) bool {
 	d := v.disk
 	isDeletedNext := v.isExpired() && !v.isKeptUntilSpaceIsNeeded()
-	return v.isDeletable() && v.state >= volumeIndexed && d.lastError == nil && v.isCoveredByPolicy() &&
+	return v.isDeletable() && v.tier != tierRows && v.state >= volumeIndexed && d.lastError == nil && v.isCoveredByPolicy() &&
 		v.trimmedBy != version && !isDeletedNext &&
 		v.hasPart(func(video clock.Interval, limit expiry) bool { return limit.retention != 0 && video.Start < limit.time })
 }

@@ -27,6 +27,8 @@ type Policy struct {
 	BytesPerSecond map[string]float64
 	// UnexpiredEpochs lists, by camera, the epochs that may have video after its expiry time.
 	UnexpiredEpochs map[string][]uint32
+	// JournalWindows has, by camera and epoch, the cluster.ParityGroup.Window of the epochs that this node encodes.
+	JournalWindows map[string]map[uint32]time.Duration
 	// Record is written to every disk, and returned by GetRecoveredRecord after a restart.
 	Record Record
 }

@@ -42,6 +42,29 @@ func (s *Store) GetInventory(camera string, epoch uint32) Inventory {
 	return *t.inventory
 }
 
+// GetDataRuns returns those Inventory.Runs that can be shards of a stripe. A journal copy is about to be dropped, and video
+// above its budget may be evicted.
+func (s *Store) GetDataRuns(camera string, epoch uint32) (runs []segment.Run) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t := s.streams[streamKey{camera, epoch}]; t != nil {
+		for _, e := range t.extents {
+			if e.isDataCopy() {
+				runs = appendSequences(runs, e)
+			}
+		}
+	}
+	return runs
+}
+
+func (e *extent) isDataCopy() bool { return e.volume.tier == tierReserved && e.isReliable() }
+
+func (t *stream) hasDataCopy(sequence uint64) bool {
+	return slices.ContainsFunc(t.extents[t.seekSequence(sequence):t.countStartingBy(sequence)], func(e *extent) bool {
+		return e.getLast() >= sequence && e.isDataCopy()
+	})
+}
+
 func (t *stream) computeInventory() Inventory {
 	result := Inventory{Watermark: t.watermark}
 	var totalBytes, segmentCount int64

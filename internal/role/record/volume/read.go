@@ -41,6 +41,11 @@ func (s *Store) Read(ctx context.Context, camera string, epoch uint32, sequence 
 	return s.findAndRead(ctx, key, sequence, classPlayback)
 }
 
+// ReadForRepair is Read with the repair share of the disk.
+func (s *Store) ReadForRepair(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error) {
+	return s.findAndRead(ctx, streamKey{camera, epoch}, sequence, classRepair)
+}
+
 func (s *Store) findAndRead(ctx context.Context, key streamKey, sequence uint64, class ioClass) (item segment.Segment,
 	err error) {
 	var failed *extent // After one failure, another local copy is tried if there is one.

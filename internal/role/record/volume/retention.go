@@ -102,7 +102,7 @@ func (d *disk) beginPass(requiredBytes int64, mayEvict bool) retentionPass {
 			}
 			candidate.cause, candidate.rank = cluster.CauseExpired, v.interval.End
 			expired = append(expired, candidate)
-		case v.tier != tierReserved && s.isSpaceShort.Load():
+		case v.tier.getExcessLevel() != tierReserved && s.isSpaceShort.Load():
 			candidate.excessThreshold = -int64(evictionShares[v.tier] * float64(d.spaceLimit))
 			fallthrough
 		case mayEvict:
@@ -164,7 +164,7 @@ func (d *disk) computeWatermarks(deletions []deletion) map[string]deletionWaterm
 // advanceWatermarks is called under Store.mutex.
 func (deleted deletion) advanceWatermarks(watermarks map[string]deletionWatermark) {
 	for _, e := range deleted.volume.extents {
-		if e.end > watermarks[e.stream.camera].End {
+		if deleted.volume.tier != tierRows && e.end > watermarks[e.stream.camera].End {
 			watermarks[e.stream.camera] = deletionWatermark{e.getRun(), deleted.cause}
 		}
 	}

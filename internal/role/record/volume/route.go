@@ -26,9 +26,9 @@ type routeKey struct {
 // routeWrite returns the writer for a segment. Like every function in this file, it is called under Store.mutex.
 func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 	key, size := routeKey{camera: pending.Camera}, int64(len(pending.Body.Bytes))
-	var ownRetention time.Duration
-	if s.policy != nil {
-		ownRetention = s.policy.CameraExpiries[pending.Camera].OwnRetention
+	ownRetention := s.getOwnRetention(pending.Camera)
+	if s.findJournalWindow(pending) != 0 {
+		ownRetention = -1 - ownRetention // A journal has volumes of its own, like a retention.
 	}
 	compareLoad := func(a, b *writer) int { return compareLiveLoad(a, b, ownRetention) }
 	if pending.isRepair {

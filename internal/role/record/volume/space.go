@@ -35,7 +35,13 @@ func (s *Store) GetEviction(camera string) Eviction {
 // recordEviction is called under Store.mutex.
 func (s *Store) recordEviction(deleted deletion) {
 	v, now := deleted.volume, s.options.Now()
+	if v.tier == tierRows {
+		s.lossSignal.notify()
+	}
 	for _, e := range v.extents {
+		if v.tier == tierRows {
+			break
+		}
 		previous, start := s.evictions[e.stream.camera], e.start
 		if previous.Start < previous.End {
 			start = min(start, previous.Start)

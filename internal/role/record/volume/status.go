@@ -116,7 +116,7 @@ func (s *Store) ListUsage(maxCount int) (buckets []cluster.UsageBucket) {
 	s.mutex.Lock()
 	for _, d := range s.disks {
 		for _, v := range d.volumes {
-			if d.lastError != nil || v.pinnedBy != nil {
+			if d.lastError != nil || v.pinnedBy != nil || v.tier == tierJournal {
 				continue
 			}
 			usage, totalBytes := unexpired, 1.0

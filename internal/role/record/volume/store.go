@@ -150,6 +150,9 @@ func (s *Store) Losses() <-chan struct{} { return s.lossSignal }
 // GetRemovalCount returns a number that rises whenever segments leave GetInventory for a reason other than expiry.
 func (s *Store) GetRemovalCount() int64 { return s.removalCount.Load() }
 
+// ReportLoss tells Losses and GetRemovalCount that segments have lost their protection by this node's parity.
+func (s *Store) ReportLoss() { s.reportLoss() }
+
 func (s *Store) reportLoss() {
 	s.removalCount.Add(1)
 	s.lossSignal.notify()

@@ -185,7 +185,9 @@ func (s *Store) deliverRead(ctx context.Context, sweep *Sweep, read sweepRead) {
 			body := read.data.Bytes[stored.offset-read.segments[0].entry.offset:][:stored.size]
 			if segment.ComputeChecksum(body) == stored.checksum {
 				s.recordRead(swept.locatedSegment, nil)
-				sweep.Deliver(swept.rangeIndex, segment.Segment{Header: header, Body: &bufferpool.Buffer{Bytes: body}}, nil)
+				sweep.Deliver(swept.rangeIndex, segment.Segment{
+					Header: header, Body: &bufferpool.Buffer{Bytes: body}, StoredChecksum: stored.checksum,
+				}, nil)
 				continue
 			}
 		}

@@ -37,13 +37,15 @@ type volume struct {
 	id   uint64 // a counter in the high 32 bits, random in the low 32
 	// ownRetention is the one for which the volume was opened. It is not stored.
 	ownRetention time.Duration
-	tier         budgetTier
+	// windowEnd is that of the deletionClass. It is not stored either.
+	windowEnd clock.Time
 	// fileMutex serializes indexing, reindexing and deletion. It guards the result of the last failed reindexing.
 	fileMutex sync.Mutex
 	scanError error
 	scannedAt time.Time
 
 	// Store.mutex guards the remaining fields.
+	tier          budgetTier
 	state         volumeState
 	size          int64 // end of the last committed batch
 	allocatedSize int64 // size of the file

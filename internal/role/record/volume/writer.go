@@ -84,10 +84,14 @@ func (w *writer) getBatchLimit() int64 {
 // tryPush queues a write if there is room. The caller holds Store.mutex.
 func (w *writer) tryPush(pending *write) bool {
 	size := int64(len(pending.Body.Bytes))
-	weight := w.configureWeight(pending.Camera)
+	flow := pending.Camera
+	if isRowName(flow) {
+		flow = rowNamePrefix // The queue keeps each flow's configuration, and every stripe has a new name.
+	}
+	weight := w.configureWeight(flow)
 	isOverLimit := w.queuedBytes > maxQueuedBytes ||
-		w.queuedBytes > softQueuedBytes && w.queue.Stats(pending.Camera).QueuedCost > int64(weight)*writeQuantum
-	if isOverLimit || !w.queue.TryPush(pending.Camera, pending, size) {
+		w.queuedBytes > softQueuedBytes && w.queue.Stats(flow).QueuedCost > int64(weight)*writeQuantum
+	if isOverLimit || !w.queue.TryPush(flow, pending, size) {
 		return false
 	}
 	w.queuedBytes += size
