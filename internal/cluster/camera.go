@@ -112,6 +112,10 @@ type Camera struct {
 	AdmissionVersion int `cbor:"AdmissionVersion,omitempty"`
 	// MainURLChanges has the times of the latest changes of Spec.MainURL, oldest first.
 	MainURLChanges []clock.Time `cbor:"MainURLChanges,omitempty"`
+	// BitrateHistory lists the rates before Spec.BitrateMbps, oldest first. IsOverBudget means that the record nodes
+	// together have more of the camera's video than its rate for its retention. Both need FormatVersion3.
+	BitrateHistory []FormerBitrate `cbor:"BitrateHistory,omitempty"`
+	IsOverBudget   bool            `cbor:"IsOverBudget,omitempty"`
 	// SiteHistory lists the sites before Spec.Site, oldest first.
 	SiteHistory []FormerSite `cbor:"SiteHistory,omitempty"`
 	// Owner is the capture node that should record the camera. It becomes the writer by opening an

@@ -49,6 +49,9 @@ func CompactEpochs(epochs []Epoch) {
 		for _, member := range epoch.Nodeset {
 			members = append(members, unique.Make(member).Value())
 		}
+		if epoch.Parity != nil {
+			epoch.Parity.Encoder, epoch.Parity.Partner = unique.Make(epoch.Parity.Encoder).Value(), unique.Make(epoch.Parity.Partner).Value()
+		}
 		if len(epoch.Nodeset) > 0 {
 			epoch.Nodeset = slices.Clip(members[start:])
 		}

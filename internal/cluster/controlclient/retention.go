@@ -55,6 +55,9 @@ type EpochInventory struct {
 	Revived []clock.Interval `cbor:"12,keyasint,omitempty"`
 	// StoredInLostTail has the times within InventoryQuery.LostTail of which the node stores every frame.
 	StoredInLostTail []clock.Interval `cbor:"13,keyasint,omitempty"`
+	// MeanSegmentBytes is the mean stored size of the node's CopyCount copies.
+	MeanSegmentBytes int64  `cbor:"14,keyasint,omitempty"`
+	CopyCount        uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // ControlSnapshot is the part of the control state that a record node keeps on its data disks.

@@ -145,6 +145,10 @@ func (c *cameraService) admitCamera(put controlclient.CameraPut, total *admissio
 	if notFound == nil && camera.Spec.MainURL != put.Spec.MainURL {
 		camera.MainURLChanges = camera.ExtendMainURLChanges(now)
 	}
+	if notFound == nil && camera.Spec.BitrateMbps != put.Spec.BitrateMbps && c.store.header.Settings.HasClusterVersion(cluster.FormatVersion3) {
+		camera.BitrateHistory = camera.ExtendBitrateHistory(now)
+		camera.IsOverBudget = camera.IsOverBudget && put.Spec.BitrateMbps < camera.Spec.BitrateMbps
+	}
 	camera.Spec, *total = put.Spec, proposed
 	return result
 }

@@ -112,13 +112,14 @@ func (r *retentionPolicy) findExpiryLimits(next *cluster.Settings) map[time.Dura
 	return limits
 }
 
-// haveMembersAssessed reports whether each running member of the camera's coded epochs has assessed its stripes under revision.
+// haveMembersAssessed reports whether each member of the camera's coded epochs has assessed its stripes under revision. One
+// that is down counts until the others replace its copies.
 func (r *retentionPolicy) haveMembersAssessed(camera *cluster.Camera, revision int64, reports map[string]*cluster.RecordReport) bool {
 	for index := range camera.Epochs {
 		epoch := &camera.Epochs[index]
 		for position := 0; epoch.Parity != nil && position < len(epoch.Nodeset); position++ {
 			name := epoch.Nodeset[position]
-			if node := r.store.nodes[name]; node.DownSince != 0 || node.State == cluster.NodeRemoved {
+			if node := r.store.nodes[name]; node.IsDeclaredDead() || node.DownSince != 0 && r.clock.Now().Sub(node.DownSince) >= memberDownTimeout {
 				continue
 			}
 			if report := reports[name]; report == nil || report.Repair.Parity == nil || report.Repair.Parity.Revision < revision {

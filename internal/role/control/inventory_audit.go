@@ -129,6 +129,8 @@ type auditedExpiry struct {
 	// obeyedExpiry is the latest expiry time that a record node may have obeyed, also under a lost state.
 	obeyedExpiry     clock.Time
 	budgetExpiryTime clock.Time // of the settings
+	// budgetRetention is the camera's retention, or zero if its budget is not judged.
+	budgetRetention time.Duration
 	// retentionRevision is that of the settings, or zero without a confirmed retention.
 	retentionRevision int64
 	// keepsWhatFits means that the confirmed retention is 0.
@@ -158,6 +160,9 @@ type epochInventory struct {
 	evictedRuns             []segment.Run  // the last of each member whose last deletion was an eviction
 	revived                 []clock.Interval
 	storedInLostTail        []clock.Interval
+	// meanSegmentBytes is that of the member with the most copies, which are copyCount.
+	meanSegmentBytes int64
+	copyCount        uint64
 }
 
 // runAudits applies a finished audit or starts a due one. If isAudited is true, every removal that was reported before
@@ -180,7 +185,8 @@ func (l *lossAuditor) runAudits() (auditedUntil clock.Time, isAudited bool) {
 		return l.clock.Now(), len(changedVersions) == 0
 	}
 	// A leader's first audit covers every epoch anyway.
-	isFull := time.Now().After(schedule.nextFullAudit) || len(schedule.auditedVersions) == 0 && l.hasAllRecordReports()
+	isFull := time.Now().After(schedule.nextFullAudit) || len(schedule.auditedVersions) == 0 && l.hasAllRecordReports() ||
+		l.areBudgetsDue()
 	if isFull {
 		schedule.nextFullAudit = time.Now().Add(fullAuditInterval)
 		l.deleteRemovedCameras()
@@ -302,7 +308,9 @@ func (l *lossAuditor) newAudit(cameras []*cluster.Camera, prunes bool) *inventor
 			},
 		}
 		if retention > 0 && !state.IsFrozen {
-			expiry.retentionRevision = settings.RetentionRevision
+			if expiry.retentionRevision = settings.RetentionRevision; settings.HasClusterVersion(cluster.FormatVersion3) {
+				expiry.budgetRetention = retention
+			}
 		}
 		return expiry
 	}
@@ -362,8 +370,11 @@ func (a *inventoryAudit) reviseCamera(stored *cluster.Camera, inventories map[ui
 	camera.Losses = addLosses(remaining, confirmed)
 	camera.Holds = a.extendStoredIntervals(stored, inventories)
 	camera.Revived = a.getExpiry(stored).extendRevivedVideo(stored, inventories)
+	if a.prunes {
+		camera.IsOverBudget = a.isOverBudget(stored, inventories)
+	}
 	isPruned := a.prunes && a.pruneEpochs(&camera, inventories)
-	if isPruned || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) ||
+	if isPruned || camera.IsOverBudget != stored.IsOverBudget || !slices.Equal(camera.Losses, stored.Losses) || !slices.Equal(camera.Holds, stored.Holds) ||
 		!reflect.DeepEqual(camera.Revived, stored.Revived) {
 		a.revised = append(a.revised, camera)
 	}
@@ -435,6 +446,9 @@ func (i *epochInventory) addSilence(member string, isOverdue bool) {
 
 func (i *epochInventory) addAnswer(query controlclient.InventoryQuery, answer controlclient.EpochInventory) {
 	i.hasSegments = i.hasSegments || answer.HasSegments
+	if answer.CopyCount > i.copyCount {
+		i.meanSegmentBytes, i.copyCount = answer.MeanSegmentBytes, answer.CopyCount
+	}
 	i.revived = append(i.revived, answer.Revived...)
 	i.storedInLostTail = append(i.storedInLostTail, answer.StoredInLostTail...)
 	i.runs = segment.MergeRuns(slices.Concat(i.runs, answer.Runs))

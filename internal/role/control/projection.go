@@ -32,7 +32,8 @@ func projectCamera(camera *cluster.Camera, name string, role cluster.Role) *clus
 		ExpiredBefore: camera.ExpiredBefore, Holds: camera.Holds, ReleasedHolds: camera.ReleasedHolds,
 		Losses: camera.Losses, Epochs: epochs, Removals: camera.Removals, MainURLChanges: camera.MainURLChanges,
 		Spec:        cluster.CameraSpec{BitrateMbps: camera.Spec.BitrateMbps, Site: camera.Spec.Site, Retention: camera.Spec.Retention},
-		SiteHistory: camera.SiteHistory, RetentionChange: camera.RetentionChange,
+		SiteHistory: camera.SiteHistory, RetentionChange: camera.RetentionChange, BitrateHistory: camera.BitrateHistory,
+		IsOverBudget: camera.IsOverBudget,
 	}
 }
 
@@ -57,7 +58,8 @@ func listAffectedNodes(previous, next *cluster.Camera) []string {
 	affectsAllEpochs := previous.RemovedAt != next.RemovedAt || !slices.Equal(previous.Holds, next.Holds) ||
 		!slices.Equal(previous.ReleasedHolds, next.ReleasedHolds) || !slices.Equal(previous.Losses, next.Losses) ||
 		previous.Spec.BitrateMbps != next.Spec.BitrateMbps || !slices.Equal(previous.MainURLChanges, next.MainURLChanges) ||
-		previous.Spec.Site != next.Spec.Site || previous.RetentionChange != next.RetentionChange
+		previous.Spec.Site != next.Spec.Site || previous.RetentionChange != next.RetentionChange ||
+		previous.IsOverBudget != next.IsOverBudget || !slices.Equal(previous.BitrateHistory, next.BitrateHistory)
 	for before, after := previous.Epochs, next.Epochs; len(before)+len(after) > 0; {
 		switch {
 		case len(before) > 0 && len(after) > 0 && !affectsAllEpochs && areEpochsEqual(&before[0], &after[0]):

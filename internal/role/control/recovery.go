@@ -199,7 +199,7 @@ func mergeDeclarations(merged, stored, recovered *cluster.Camera, now clock.Time
 			merged.RemovedAt = cmp.Or(merged.RemovedAt, now)
 		}
 	}
-	merged.MainURLChanges = newer.MainURLChanges
+	merged.MainURLChanges, merged.BitrateHistory = newer.MainURLChanges, newer.BitrateHistory
 	merged.DisarmedUntil, merged.Disarms = newer.DisarmedUntil, newer.Disarms
 	if merged.RemovedAt != 0 {
 		merged.Owner, merged.Standby, merged.Candidate, merged.DisarmedUntil = "", "", "", nil

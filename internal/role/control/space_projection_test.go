@@ -118,7 +118,7 @@ func TestClusterThatReservesOnlyAMachineIsWarnedAndCanStillHold(t *testing.T) {
 		h.assignThreeRacks()
 		require.Contains(t, h.listWarningCodes(), "overcommitted")
 		require.Nil(t, h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
-			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(54 * time.Minute)},
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(36 * time.Minute)}, // in three copies
 		}}))
 	})
 }
@@ -153,7 +153,7 @@ func TestHoldsAtTheirAllowanceLeaveSpaceToRepairOneMachine(t *testing.T) {
 	runWithReservedSpace(t, func(t *testing.T, h *harness) {
 		h.reportRecentVideo(7.2e9, time.Hour)
 		require.Nil(t, h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
-			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(54 * time.Minute)},
+			ID: "hold", Interval: clock.Interval{Start: h.clock.Now(), End: h.clock.Now().Add(36 * time.Minute)}, // in three copies
 		}}))
 		delete(h.running, "record-0")
 		h.advanceTime(10 * time.Second)

@@ -122,6 +122,7 @@ func (l *Load) Clone() *Load {
 		Total: l.Total, owned: maps.Clone(l.owned), ownRetentionCounts: maps.Clone(l.ownRetentionCounts),
 		cameraCounts: maps.Clone(l.cameraCounts), epochCounts: maps.Clone(l.epochCounts), recordBytes: maps.Clone(l.recordBytes),
 		pairBytes: maps.Clone(l.pairBytes), spareBytes: maps.Clone(l.spareBytes), partnerBytes: maps.Clone(l.partnerBytes),
+		groupBytes: maps.Clone(l.groupBytes), groupMemberBytes: maps.Clone(l.groupMemberBytes), codedEpochCount: l.codedEpochCount,
 	}
 }
 

@@ -59,11 +59,11 @@ const (
 
 // firstFailingSeeds says where the search for a failure starts, so that it is short while the simulation is unchanged.
 var firstFailingSeeds = map[mutation]uint64{
-	dropAfterBothRows: 52, dropAfterOneRow: 2, rowConfirmedBeforeFsync: 1, noDomainLimit: 1, machinesOnlyWithoutDeclaration: 1,
-	oldJournalCopyDeleted: 0, journalCopyDeletedOnFullDisk: 6, destinationOutsideNodeset: 2, tailOmitsCodedSegments: 4,
-	fenceIgnored: 3, expiryBySegment: 0, stripeSpansWindows: 0, reclaimIgnoresHolds: 9, reclaimTimeReadAfterAudit: 200,
-	reclaimIgnoresWithdrawnStripes: 582, unrecoverableStripeDelaysReclaim: 451, heldVideoHasTwoCopies: 0, noWithdrawal: 79,
-	withdrawalNotAnnounced: 1555, decommissionAsksOnlyTheLeavingNode: 94, overlappingRounds: 1542, receiverKeepsCleanReport: 814,
+	dropAfterBothRows: 148, dropAfterOneRow: 13, rowConfirmedBeforeFsync: 4, noDomainLimit: 1, machinesOnlyWithoutDeclaration: 1,
+	oldJournalCopyDeleted: 0, journalCopyDeletedOnFullDisk: 40, destinationOutsideNodeset: 2, tailOmitsCodedSegments: 14,
+	fenceIgnored: 3, expiryBySegment: 0, stripeSpansWindows: 0, reclaimIgnoresHolds: 11, reclaimTimeReadAfterAudit: 113,
+	reclaimIgnoresWithdrawnStripes: 36, unrecoverableStripeDelaysReclaim: 2521, heldVideoHasTwoCopies: 0, noWithdrawal: 79,
+	withdrawalNotAnnounced: 168, decommissionAsksOnlyTheLeavingNode: 94, overlappingRounds: 1542, receiverKeepsCleanReport: 3660,
 }
 
 // simulation is a cluster whose tasks interleave at every message, in an order that the seed decides.

@@ -1,12 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,12 +20,14 @@ import (
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 	"github.com/faircam/faircam/internal/videolog/protocol"
 	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/videolog/transport"
 )
 
 const waitTimeout = 30 * time.Second
@@ -36,6 +40,8 @@ type testCluster struct {
 	members       map[string]*testMember
 	announced     protocol.Watermark
 	reservedBytes int64
+	// cipher, if set, replaces that of the network, to read the disks of another cluster.
+	cipher *segment.Cipher
 
 	mutex    sync.Mutex
 	nodes    map[string]cluster.Node
@@ -52,6 +58,9 @@ type testMember struct {
 	stop     func()
 	// isRepairing is set by startRepair. A repairer that was not started reports an unknown backlog.
 	isRepairing bool
+	replica     *protocol.Replica
+	// hook runs before each I/O operation.
+	hook *atomic.Pointer[func(string, vfs.Operation)]
 }
 
 func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster)) {
@@ -69,12 +78,26 @@ func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster
 
 func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 	env, faulty := c.network.NewEnv(c.t, name, cluster.RoleRecord), vfs.NewFaulty(memory)
+	env.Cipher = cmp.Or(c.cipher, env.Cipher)
+	hook := &atomic.Pointer[func(string, vfs.Operation)]{}
+	faulty.Hook = func(path string, operation vfs.Operation) error {
+		if run := hook.Load(); run != nil {
+			(*run)(path, operation)
+		}
+		return nil
+	}
 	store, err := volume.Open(volume.Options{
 		Directories: []string{"/disk"}, QuotaBytes: 8 << 20, FS: faulty, CommitInterval: time.Millisecond,
 		DiskFailureTimeout: 100 * time.Millisecond,
 	})
 	require.NoError(c.t, err)
 	decoder := coded.NewDecoder(coded.NewIndex(store), name, env.Client, c)
+	_, err = decoder.Refresh(c.t.Context())
+	require.NoError(c.t, err)
+	replica := protocol.NewReplica(protocol.ReplicaConfig{Store: store, Coded: decoder, Incarnation: 1, GetUptime: func() time.Duration { return 0 }})
+	transport.Serve(env.Server, func(ctx context.Context, _ rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+		replica.Handle(ctx, request, reply)
+	})
 	member := &testMember{env, memory, faulty, store, New(env.Server, Config{
 		Stripes: decoder, Name: name, Control: c, Store: store, Client: env.Client, Cipher: env.Cipher, GetTime: env.Clock.Now,
 		Logger:                env.Logger,
@@ -84,7 +107,7 @@ func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 		decoder.Close()
 		env.Close()
 		_ = store.Close()
-	}, false}
+	}, false, replica, hook}
 	c.t.Cleanup(func() { member.stop(); member.repairer.inventoryClient.Close() })
 	c.updateNode(name, func(n *cluster.Node) {
 		c.members[name] = member
@@ -232,7 +255,11 @@ func (c *testCluster) ListNodes(cluster.Role) []cluster.Node {
 	return slices.Collect(maps.Values(c.nodes))
 }
 
-func (c *testCluster) GetSettings() cluster.Settings { return c.settings }
+func (c *testCluster) GetSettings() cluster.Settings {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.settings
+}
 
 func (c *testCluster) GetRevision() int64 { return 1 }
 

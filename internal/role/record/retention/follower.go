@@ -143,6 +143,7 @@ func findDifference(snapshot, view controlclient.ControlSnapshot) controlclient.
 func (f *Follower) buildPolicy(snapshot controlclient.ControlSnapshot, data []byte) volume.Policy {
 	weights, rates, unexpiredEpochs := map[string]int{}, map[string]float64{}, map[string][]uint32{}
 	expiries, windows := map[string]volume.CameraExpiry{}, map[string]map[uint32]time.Duration{}
+	formerRates, overBudgetCameras := map[string][]volume.FormerRate{}, map[string]bool{}
 	for _, camera := range snapshot.Cameras {
 		expiryTime := snapshot.Settings.ResolveCamera(camera).ExpiryTime
 		if camera.Spec.Retention != 0 || expiryTime != snapshot.Settings.ExpiryTime {
@@ -150,6 +151,12 @@ func (f *Follower) buildPolicy(snapshot controlclient.ControlSnapshot, data []by
 		}
 		weights[camera.ID] = int(math.Ceil(camera.Spec.BitrateMbps))
 		rates[camera.ID] = camera.Spec.BitrateMbps * 1e6 / 8
+		for _, former := range camera.BitrateHistory {
+			formerRates[camera.ID] = append(formerRates[camera.ID], volume.FormerRate{BytesPerSecond: former.Mbps * 1e6 / 8, Until: former.Until})
+		}
+		if camera.IsOverBudget {
+			overBudgetCameras[camera.ID] = true
+		}
 		for _, epoch := range camera.Epochs {
 			if epoch.Parity != nil && epoch.Parity.Encoder == f.name && epoch.Seal == nil {
 				if windows[camera.ID] == nil {
@@ -164,8 +171,9 @@ func (f *Follower) buildPolicy(snapshot controlclient.ControlSnapshot, data []by
 	}
 	return volume.Policy{
 		ExpiryTime: snapshot.Settings.ExpiryTime, Retention: snapshot.Settings.Retention, Holds: listHolds(snapshot.Cameras),
-		Weights: weights, BytesPerSecond: rates, UnexpiredEpochs: unexpiredEpochs,
-		CameraExpiries: expiries, JournalWindows: windows, Record: volume.Record{Revision: snapshot.Revision, Data: data},
+		Weights: weights, BytesPerSecond: rates, FormerRates: formerRates, OverBudgetCameras: overBudgetCameras,
+		UnexpiredEpochs: unexpiredEpochs,
+		CameraExpiries:  expiries, JournalWindows: windows, Record: volume.Record{Revision: snapshot.Revision, Data: data},
 	}
 }
 

@@ -30,7 +30,10 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 	answers := make([]controlclient.EpochInventory, len(queries))
 	for index, query := range queries {
 		// In this order, a segment that is deleted meanwhile is covered by Deleted.
-		inventory := f.store.GetInventory(query.Camera, query.Epoch)
+		inventory, copyCount := f.store.GetInventory(query.Camera, query.Epoch), uint64(0)
+		for _, run := range inventory.Runs {
+			copyCount += run.Last - run.First + 1
+		}
 		if codedRuns := f.stripes.ListRecoverableRuns(query.Camera, query.Epoch); len(codedRuns) > 0 {
 			inventory.Runs = segment.MergeRuns(append(codedRuns, inventory.Runs...))
 			inventory.Watermark = max(inventory.Watermark, f.stripes.GetWatermark(query.Camera, query.Epoch).Sequence)
@@ -42,7 +45,7 @@ func (f *Follower) ListInventories(queries []controlclient.InventoryQuery) []con
 			ExpiredSequence: f.store.GetExpiredRun(query.Camera, query.Epoch).Last,
 			HasSegments:     len(inventory.Runs) > 0 || inventory.MeanSegmentBytes > 0,
 			Deleted:         deleted, DeletedCause: cause, EvictedUntil: eviction.End, EvictedAt: eviction.Time,
-			EvictedFrom: eviction.Start,
+			EvictedFrom: eviction.Start, MeanSegmentBytes: inventory.MeanSegmentBytes, CopyCount: copyCount,
 		}
 		answers[index].Revived = f.listStoredParts(query, query.Revived)
 		answers[index].StoredInLostTail = f.listStoredParts(query, query.LostTail)

@@ -1,10 +1,14 @@
 package volume
 
 import (
+	"cmp"
 	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -16,9 +20,10 @@ const (
 	// tierReserved is video within the declared bitrate for the time that this node has stored, plus the burst allowance.
 	// Admission has reserved its space on this node.
 	tierReserved budgetTier = iota
-	// tierBurst exceeds that, but fits the budget. Only the camera's video on other nodes could tell whether it is excess.
+	// tierBurst exceeds that, and may fit the budget. It is excess only once every camera in its volume is over budget.
 	tierBurst
-	// tierExcess exceeds the budget on this node alone.
+	// tierExcess replaces tierBurst for a camera that is over budget, on this node alone or as control has found. While the
+	// cluster is short of space it takes all the camera's video, so that the oldest can be evicted.
 	tierExcess
 	// tierJournal is reserved video that an encoder keeps until parity replaces it, and tierRows is that parity. Both are
 	// evicted like tierReserved.
@@ -26,76 +31,148 @@ const (
 	tierRows
 )
 
-// getExcessLevel returns the tier by which a volume is evicted.
-func (t budgetTier) getExcessLevel() budgetTier {
-	if t > tierExcess {
+// getEvictionTier returns tierReserved, tierBurst or tierExcess. The caller holds Store.mutex.
+func (v *volume) getEvictionTier() budgetTier {
+	switch s := v.disk.store; {
+	case v.tier > tierExcess:
 		return tierReserved
+	case v.tier == tierBurst && !slices.ContainsFunc(v.extents, func(e *extent) bool { return !s.isOverBudget(e.stream.camera) }):
+		return tierExcess
+	default:
+		return v.tier
 	}
-	return t
+}
+
+func (s *Store) isOverBudget(camera string) bool {
+	return s.policy.OverBudgetCameras[camera] || s.budgets[camera] != nil && s.budgets[camera].isOverBudget
+}
+
+// computeOverrun returns the multiple of their rates that the volume's cameras have sent. The caller holds Store.mutex.
+func (v *volume) computeOverrun() float64 {
+	var storedBytes, declaredBytes float64
+	for _, e := range v.extents {
+		storedBytes += float64(e.bytes)
+		declaredBytes += cluster.AddRateTolerance(v.disk.store.policy.getRate(e.stream.camera, e.start)) * e.end.Sub(e.start).Seconds()
+	}
+	return min(max(storedBytes/max(declaredBytes, 1), 1), maxOverrun)
 }
 
 const (
-	// A camera is within its bitrate up to rateTolerance times that, plus framingBytesPerSecond for the headers of frames.
-	rateTolerance         = 1.03
-	framingBytesPerSecond = 2 << 10
-	// budgetPeriodCount is the number of periods in a retention. One period is also the burst allowance.
-	budgetPeriodCount = 32
-	// The burst allowance is at least minBurstAllowance, or an eighth of a retention that is too short for that.
-	minBurstAllowance = 8 * time.Second
+	// excessEvictionShare is the available share of a disk below which tierExcess is evicted while the cluster is short of space.
+	excessEvictionShare = 0.06
+	// The cameras in tierExcess share volumes if their overruns are within overrunStep, or above maxOverrun. Each then keeps a
+	// history in inverse proportion to its overrun.
+	overrunStep = 1.25
+	maxOverrun  = 3
 )
 
-// evictionShares has the available share of a disk below which a tier is evicted while the cluster is short of space.
-// The shares differ by a volume, so that tierBurst is not evicted only because the volume of tierExcess is still open.
-var evictionShares = [...]float64{tierReserved: 0, tierBurst: 0.03, tierExcess: 0.06}
+// FormerRate is a declared bitrate before a change.
+type FormerRate struct {
+	BytesPerSecond float64
+	Until          clock.Time
+}
+
+// getRate returns the highest bitrate that a camera has declared since its video of that time, or zero.
+func (p *Policy) getRate(camera string, start clock.Time) float64 {
+	bytesPerSecond := p.BytesPerSecond[camera]
+	for _, former := range p.FormerRates[camera] {
+		if former.Until > start && bytesPerSecond > 0 {
+			bytesPerSecond = max(bytesPerSecond, former.BytesPerSecond)
+		}
+	}
+	return bytesPerSecond
+}
 
 // budgetAccount is a camera's use of its budget on this node since Open or the last raise of its bitrate. It counts bytes
-// as the time that they last at the bitrate which was declared when they arrived, so a later change reclassifies nothing.
+// as the time that they last at the bitrate which was declared for them, so a later lowering reclassifies nothing.
 type budgetAccount struct {
 	periods map[clock.Time]budgetUsage // by start, within one retention
 	total   budgetUsage
 	tier    budgetTier // of the last segment
+	// isOverBudget means that the video of one retention exceeds the budget.
+	isOverBudget bool
 }
 
 type budgetUsage struct {
-	// charged is the cost of the video below tierExcess.
-	charged time.Duration
-	// credit is the duration of all video, less the cost of that in tierReserved.
-	credit time.Duration
+	// duration and cost are those of all video. reservedCost is mainly that of the video in tierReserved.
+	duration, cost, reservedCost time.Duration
 }
 
 func (u budgetUsage) add(other budgetUsage, factor time.Duration) budgetUsage {
-	return budgetUsage{u.charged + factor*other.charged, u.credit + factor*other.credit}
+	return budgetUsage{u.duration + factor*other.duration, u.cost + factor*other.cost, u.reservedCost + factor*other.reservedCost}
 }
 
-// resetBudgets deletes the accounts of the cameras whose bitrate the next policy removes or raises. Charges at a lower
-// bitrate would keep video within the new one in a higher tier. The caller holds Store.mutex.
-func (s *Store) resetBudgets(next *Policy) {
-	maps.DeleteFunc(s.budgets, func(camera string, _ *budgetAccount) bool {
-		return next.BytesPerSecond[camera] == 0 || next.BytesPerSecond[camera] > s.policy.BytesPerSecond[camera]
-	})
-}
-
-// chargeBudget returns the tier of a segment of size stored bytes. The caller holds Store.mutex.
-func (s *Store) chargeBudget(header segment.Header, size int) budgetTier {
-	if s.policy == nil {
-		return tierReserved
+// applyRaises takes a policy before it is applied. It deletes the account of a camera that is removed or whose bitrate has
+// been raised, since charges at a lower bitrate would keep video within the new one in a higher tier. The volumes with its
+// video from between the raise and this policy become reserved. The caller holds Store.mutex.
+func (s *Store) applyRaises(next *Policy) {
+	previous, raisedAt := cmp.Or(s.policy, next), map[string]clock.Time{}
+	for camera, history := range next.FormerRates {
+		for _, former := range slices.Backward(history) {
+			if slices.Contains(previous.FormerRates[camera], former) {
+				break
+			} else if next.getRate(camera, former.Until) > previous.BytesPerSecond[camera] && previous.BytesPerSecond[camera] > 0 {
+				raisedAt[camera] = former.Until
+			}
+		}
 	}
-	bytesPerSecond, retention := s.policy.BytesPerSecond[header.Camera], s.policy.getExpiry(header.Camera).retention
-	if bytesPerSecond == 0 || retention < budgetPeriodCount {
-		return tierReserved
+	maps.DeleteFunc(s.budgets, func(camera string, _ *budgetAccount) bool {
+		return next.BytesPerSecond[camera] == 0 || next.BytesPerSecond[camera] > previous.BytesPerSecond[camera] || raisedAt[camera] != 0
+	})
+	for _, d := range s.disks {
+		for index := 0; index < len(d.volumes) && len(raisedAt) > 0; index++ {
+			if v := d.volumes[index]; (v.tier == tierBurst || v.tier == tierExcess) && slices.ContainsFunc(v.extents, func(e *extent) bool {
+				return raisedAt[e.stream.camera] != 0 && e.end > raisedAt[e.stream.camera]
+			}) {
+				v.reserve()
+			}
+		}
+	}
+}
+
+// reserve moves a volume to tierReserved. Only the catalog records that for a volume with an index file. The caller holds
+// Store.mutex.
+func (v *volume) reserve() {
+	v.disk.needsSyncedCatalog = v.disk.needsSyncedCatalog || v.tier != tierJournal
+	v.tier, v.state, v.needsClosing = tierReserved, min(v.state, volumeIndexed), true
+	v.disk.indexerSignal.notify()
+}
+
+// chargeBudget returns the tier of a segment of size stored bytes, and deletionClass.overrunLevel. The caller holds
+// Store.mutex.
+func (s *Store) chargeBudget(header segment.Header, size int) (tier budgetTier, overrunLevel int) {
+	bytesPerSecond, retention := s.policy.getRate(header.Camera, header.Start), s.policy.getExpiry(header.Camera).retention
+	if bytesPerSecond == 0 || retention < cluster.BudgetPeriodCount {
+		return tierReserved, 0
 	}
 	account := s.budgets[header.Camera]
 	if account == nil {
 		account = &budgetAccount{periods: map[clock.Time]budgetUsage{}}
 		s.budgets[header.Camera] = account
 	}
-	cost := float64(size) / (bytesPerSecond*rateTolerance + framingBytesPerSecond) * float64(time.Second)
-	return account.chargeSegment(header, time.Duration(cost), retention, s.options.Now(), s.isPolicyStale.Load())
+	cost := float64(size) / cluster.AddRateTolerance(bytesPerSecond) * float64(time.Second)
+	tier = account.chargeSegment(header, time.Duration(cost), budgetConditions{
+		retention: retention, now: s.options.Now(), isRateUnknown: s.isPolicyStale.Load(), isSpaceShort: s.isSpaceShort.Load(),
+		isOverBudget: s.policy.OverBudgetCameras[header.Camera],
+	})
+	if tier == tierExcess {
+		overrun := min(max(float64(account.total.cost)/float64(max(account.total.duration, 1)), 1), maxOverrun)
+		overrunLevel = int(math.Log(overrun) / math.Log(overrunStep))
+	}
+	return tier, overrunLevel
 }
 
-func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention time.Duration, now clock.Time,
-	isRateUnknown bool) budgetTier {
-	windowStart, period := now.Add(-retention), retention/budgetPeriodCount
+// budgetConditions is what a node knows besides an account.
+type budgetConditions struct {
+	retention time.Duration
+	now       clock.Time
+	// isOverBudget is control's verdict.
+	isRateUnknown, isSpaceShort, isOverBudget bool
+}
+
+func (a *budgetAccount) chargeSegment(header segment.Header, cost time.Duration, known budgetConditions) budgetTier {
+	retention, isRateUnknown := known.retention, known.isRateUnknown
+	windowStart, period := known.now.Add(-retention), retention/cluster.BudgetPeriodCount
 	maps.DeleteFunc(a.periods, func(start clock.Time, usage budgetUsage) bool {
 		if start < windowStart {
 			a.total = a.total.add(usage, -1)
@@ -105,30 +182,32 @@ func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention tim
 	if header.End <= windowStart { // Only a hold keeps it.
 		return tierReserved
 	}
-	allowance := max(period, min(minBurstAllowance, retention/8))
-	usage := budgetUsage{credit: header.End.Sub(header.Start)}
-	// A tier ends only at a keyframe and with half of the allowance restored, so an eviction leaves few, playable parts.
-	var margin time.Duration
-	if a.tier != tierReserved {
-		margin = allowance / 2
+	allowance, usage := cluster.ComputeBurstAllowance(retention), budgetUsage{duration: header.End.Sub(header.Start)}
+	if usage.cost = cost; isRateUnknown { // It may have been raised.
+		usage.cost = min(cost, usage.duration)
 	}
+	// A state ends only with half of the allowance restored, and a tier at a keyframe, so an eviction leaves few, playable parts.
+	getAllowance := func(isExceeded bool) time.Duration {
+		if isExceeded {
+			return allowance / 2
+		}
+		return allowance
+	}
+	a.isOverBudget = a.total.cost+usage.cost > retention+getAllowance(a.isOverBudget)
 	tier := tierReserved
-	if a.total.charged+cost+margin > retention+allowance {
-		tier = tierExcess
-	} else if a.total.credit+usage.credit-cost-margin < -allowance {
+	if a.total.reservedCost+cost > a.total.duration+usage.duration+getAllowance(a.tier != tierReserved) {
 		tier = tierBurst
+	}
+	if (a.isOverBudget || known.isOverBudget) && (known.isSpaceShort || tier == tierBurst) {
+		tier = tierExcess
 	}
 	if tier > a.tier && !isRateUnknown || tier < a.tier && header.FirstKeyframe != 0 {
 		a.tier = tier
 	}
-	if isRateUnknown { // It may have been raised.
-		cost = min(cost, usage.credit)
-	}
-	if a.tier < tierExcess {
-		usage.charged = cost
-	}
 	if a.tier == tierReserved {
-		usage.credit -= cost
+		usage.reservedCost = usage.cost
+	} else if a.tier == tierExcess && known.isSpaceShort { // No credit accrues meanwhile.
+		usage.reservedCost = min(cost, usage.duration)
 	}
 	start := header.Start - header.Start%clock.Time(period)
 	a.periods[start], a.total = a.periods[start].add(usage, 1), a.total.add(usage, 1)
@@ -139,6 +218,6 @@ func (a *budgetAccount) chargeSegment(header segment.Header, cost, retention tim
 // last policy. No camera enters a higher tier meanwhile.
 func (s *Store) SetPolicyStale(isStale bool) { s.isPolicyStale.Store(isStale) }
 
-// SetSpaceShort says whether control expects the cluster's disks to fill. Video above tierReserved is then evicted
+// SetSpaceShort says whether control expects the cluster's disks to fill. tierExcess is then evicted
 // before a write needs its space.
 func (s *Store) SetSpaceShort(isShort bool) { s.isSpaceShort.Store(isShort) }

@@ -30,7 +30,7 @@ func (f *fixture) listSequencesInTier(camera string, tier budgetTier) []uint64 {
 
 func TestPowerLossAtEveryOperationOfAnEvictionKeepsOtherVideo(t *testing.T) {
 	t.Parallel()
-	const heldSequence = 61
+	const heldSequence = 12
 	recorder := newCrashRecorder(vfs.NewMemory(), 1)
 	var isEvicting atomic.Bool
 	faulty := vfs.NewFaulty(recorder.memory)
@@ -43,13 +43,13 @@ func TestPowerLossAtEveryOperationOfAnEvictionKeepsOtherVideo(t *testing.T) {
 	runWithBudgets(t, Options{FS: faulty}, makeHolds("c", heldSequence, heldSequence), func(t *testing.T, f *fixture) {
 		f.SetSpaceShort(false)
 		var last uint64
-		for f.getAvailableShare() >= evictionShares[tierBurst] { // The preallocated space depends on the batches.
+		for f.getAvailableShare() >= excessEvictionShare/2 { // The preallocated space depends on the batches.
 			last++
 			f.recordWithExcess(last, last, 2)
 		}
 		require.Zero(t, f.GetEviction("c"))
 		reserved := f.listSequencesInTier("c", tierReserved)
-		require.Contains(t, f.listSequencesInTier("c", tierExcess), uint64(heldSequence))
+		require.Contains(t, f.listSequencesInTier("c", tierBurst), uint64(heldSequence))
 
 		isEvicting.Store(true)
 		f.SetSpaceShort(true)

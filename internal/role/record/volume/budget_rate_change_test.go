@@ -1,17 +1,18 @@
 package volume
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/testutil/knownbug"
+	"github.com/faircam/faircam/internal/base/clock"
 )
 
 // declareRate applies a policy in which camera a has factor times the bitrate of camera c. The burst allowance is 8 s.
-func (f *fixture) declareRate(factor float64) {
-	f.followPolicy(Policy{Retention: 100 * time.Second, BytesPerSecond: map[string]float64{
+func (f *fixture) declareRate(factor float64, history ...FormerRate) {
+	f.followPolicy(Policy{Retention: 100 * time.Second, FormerRates: map[string][]FormerRate{"a": history}, BytesPerSecond: map[string]float64{
 		"a": factor * declaredSegmentSize, "c": declaredSegmentSize,
 	}})
 }
@@ -62,8 +63,9 @@ func TestVideoAfterARaiseIsReservedWhateverTheCameraSentBefore(t *testing.T) {
 // recordWithLateRaise triples the rate of camera a, and applies that policy after delaySeconds on a connected node.
 func (f *fixture) recordWithLateRaise(delaySeconds uint64) {
 	f.declareRate(1)
+	former := FormerRate{declaredSegmentSize, clock.FromStd(time.Now())}
 	f.recordRange(1, delaySeconds, 3*declaredSegmentSize, "a")
-	f.declareRate(3)
+	f.declareRate(3, former)
 	f.recordRange(delaySeconds+1, 20, 3*declaredSegmentSize, "a")
 }
 
@@ -77,9 +79,9 @@ func TestBurstAllowanceCoversADelayedRaise(t *testing.T) {
 func TestVideoOfARaiseThatIsDelayedBeyondTheAllowanceIsReserved(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 		f.recordWithLateRaise(9)
-		unreserved := f.listUnreserved("a")
-		require.Subset(t, []uint64{5, 6, 7, 8, 9}, unreserved, "only video between the allowance and the policy")
-		knownbug.ExpectFailure(t, "tier-by-rate-at-arrival", func(t knownbug.T) { require.Empty(t, unreserved) })
+		require.Empty(t, f.listUnreserved("a"))
+		require.NoError(t, f.Close())
+		require.Empty(t, f.reopenAfterCrash().listUnreserved("a"))
 	})
 }
 
@@ -87,9 +89,22 @@ func TestVideoThatArrivesAfterItsRateWasLoweredIsReserved(t *testing.T) {
 	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
 		f.declareRate(3)
 		time.Sleep(20 * time.Second)
-		f.declareRate(1)
+		f.declareRate(1, FormerRate{3 * declaredSegmentSize, clock.FromStd(time.Now())})
 		f.appendRange(1, 20, 3*declaredSegmentSize, "a") // Repaired copies are charged like this backlog.
-		unreserved := f.listUnreserved("a")
-		knownbug.ExpectFailure(t, "tier-by-rate-at-arrival", func(t knownbug.T) { require.Empty(t, unreserved) })
+		require.Empty(t, f.listUnreserved("a"))
+		f.recordRange(21, 40, 3*declaredSegmentSize, "a")
+		require.NotEmpty(t, f.listUnreserved("a"), "later video has the lower rate")
+	})
+}
+
+func TestCameraAboveItsRateGetsARaiseThatItsNodeNeverSaw(t *testing.T) {
+	runWithStore(t, Options{}, func(t *testing.T, f *fixture) {
+		f.declareRate(1)
+		f.recordRange(1, 10, 3*declaredSegmentSize, "a")
+		raise := FormerRate{declaredSegmentSize, clock.FromStd(time.Now())}
+		f.SetPolicyStale(true)
+		f.recordRange(11, 40, 3*declaredSegmentSize, "a")
+		f.declareRate(1, raise, FormerRate{3 * declaredSegmentSize, clock.FromStd(time.Now())})
+		require.Less(t, slices.Max(append(f.listUnreserved("a"), 0)), uint64(11))
 	})
 }

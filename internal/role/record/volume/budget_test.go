@@ -63,8 +63,7 @@ func TestCameraAboveItsBitrateCostsOtherCamerasNoVideo(t *testing.T) {
 			for _, store := range []*fixture{f, f.reopenAfterCrash()} {
 				store.requireStored("a", 201, 300)
 				store.requireStored("b", 201, 300)
-				unexpired := slices.DeleteFunc(store.verifySegments("c"), func(sequence uint64) bool { return sequence <= 200 })
-				require.GreaterOrEqual(t, len(unexpired), 50, "c keeps its budget")
+				store.requireStored("c", 251, 300)
 				store.verifySegments("a")
 				require.Subset(t, store.verifySegments("c"), []uint64{3, 4}, "held")
 			}
@@ -172,6 +171,42 @@ func TestExcessThatIsSpreadOverNodesCostsOtherCamerasNoVideo(t *testing.T) {
 	})
 }
 
+// One node sees the same of cameras a and b. Only control knows that the other half of b's video is busy too.
+func TestBusyPeriodWithinTheBudgetIsKeptBesideExcessThatIsSpreadOverNodes(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
+		for sequence := uint64(1); sequence <= 99; sequence++ {
+			if sequence == 3 {
+				policy := *f.followedPolicy.Load()
+				policy.OverBudgetCameras = map[string]bool{"b": true, "d": true, "e": true}
+				f.followPolicy(policy)
+			}
+			f.recordRange(sequence, sequence, declaredSegmentSize, "c")
+			if sequence <= 50 {
+				f.appendRange(sequence, sequence, 7*declaredSegmentSize/4, "a")
+				f.appendRange(sequence, sequence, 2*declaredSegmentSize, "b")
+			} else {
+				f.appendRange(sequence, sequence, 2*declaredSegmentSize, "d", "e")
+			}
+		}
+		require.NotEmpty(t, f.listSequencesInTier("a", tierBurst))
+		require.NotZero(t, f.GetEviction("b"))
+		f.requireRuns("a", makeRun(1, 50))
+		require.Zero(t, f.GetEviction("c"))
+	})
+}
+
+func TestCameraFarAboveItsBudgetLeavesAnotherOneItsBudget(t *testing.T) {
+	runWithBudgets(t, Options{}, nil, func(_ *testing.T, f *fixture) {
+		for sequence := uint64(1); sequence <= 300; sequence++ {
+			f.recordRange(sequence, sequence, declaredSegmentSize, "a")
+			f.appendRange(sequence, sequence, 5*declaredSegmentSize/4, "b")
+			f.appendRange(sequence, sequence, 3*declaredSegmentSize, "c")
+		}
+		f.requireStored("b", 226, 300)
+		f.requireStored("c", 271, 300)
+	})
+}
+
 func TestWriteThatNeedsSpaceEvictsExcessWithoutControl(t *testing.T) {
 	runWithBudgets(t, Options{}, nil, func(t *testing.T, f *fixture) {
 		f.SetSpaceShort(false)
@@ -215,7 +250,7 @@ func TestTiersBoundTheVideoOfEveryWindow(t *testing.T) {
 			}
 			interval := getInterval(uint64(sequence), uint64(sequence))
 			tier := account.chargeSegment(segment.Header{Start: interval.Start, End: interval.End, FirstKeyframe: interval.Start},
-				time.Duration(rate*float64(time.Second)), retention*time.Second, interval.End, false)
+				time.Duration(rate*float64(time.Second)), budgetConditions{retention: retention * time.Second, now: interval.End, isSpaceShort: true})
 			offered[sequence], reserved[sequence], charged[sequence] = offered[sequence-1]+rate, reserved[sequence-1], charged[sequence-1]
 			if tier == tierReserved {
 				reserved[sequence] += rate

@@ -92,8 +92,12 @@ func parseSummary(input *decoder) (summary, error) {
 
 // updateCatalog adds the missing summaries to the catalog. Only the disk's indexer calls it.
 func (d *disk) updateCatalog() error {
+	d.store.mutex.Lock()
+	needsSync := d.needsSyncedCatalog
+	d.needsSyncedCatalog = false
+	d.store.mutex.Unlock()
 	volumes := d.listVolumes()
-	rewrite := d.catalogSize == 0 || d.catalogFrameCount > 2*len(volumes)+catalogSlack
+	rewrite := d.catalogSize == 0 || needsSync || d.catalogFrameCount > 2*len(volumes)+catalogSlack
 	var data []byte
 	frameCount := 0
 	for _, v := range volumes {

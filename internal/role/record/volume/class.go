@@ -22,6 +22,8 @@ type deletionClass struct {
 	// ageStart is set for repaired copies: the start of their part of the retention. It is zero for expired video, which
 	// only holds keep, and without a retention.
 	ageStart clock.Time
+	// overrunLevel is set for tierExcess: the power of overrunStep by which the cameras exceed their rates.
+	overrunLevel int
 	// windowEnd is set for tierJournal.
 	windowEnd clock.Time
 }
@@ -37,7 +39,7 @@ func (s *Store) classifyWrite(pending *write) deletionClass {
 	if isRowName(pending.Camera) {
 		class.tier = tierRows
 	} else if !pending.isShard {
-		class.tier = s.chargeBudget(pending.Header, len(pending.Body.Bytes))
+		class.tier, class.overrunLevel = s.chargeBudget(pending.Header, len(pending.Body.Bytes))
 	}
 	if windowEnd := s.findJournalWindow(pending); windowEnd != 0 && class.tier == tierReserved {
 		class.tier, class.windowEnd = tierJournal, windowEnd

@@ -42,7 +42,7 @@ func (d *disk) compactVolumes() {
 func (d *disk) compactVolume(v *volume) error {
 	s := d.store
 	s.mutex.Lock()
-	extents := slices.Clone(v.extents)
+	extents, tier := slices.Clone(v.extents), v.tier
 	s.mutex.Unlock()
 	var kept []locatedSegment
 	for _, e := range extents {
@@ -56,7 +56,7 @@ func (d *disk) compactVolume(v *volume) error {
 			}
 		}
 	}
-	if _, err := d.copySegments(kept, v.tier); err != nil {
+	if _, err := d.copySegments(kept, tier); err != nil {
 		return err
 	}
 	d.reclaimMutex.Lock()

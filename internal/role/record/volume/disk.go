@@ -78,6 +78,8 @@ type disk struct {
 	counters              Counters
 	// outOfSpaceSince is when writes began to fail although they may evict, or zero.
 	outOfSpaceSince time.Time
+	// needsSyncedCatalog is set from a change of a tier until the catalog is rewritten.
+	needsSyncedCatalog bool
 	// hasUnstoredExpiredRuns is set from AdoptExpiredRun until the watermarks file is written.
 	hasUnstoredExpiredRuns bool
 }

@@ -152,5 +152,9 @@ func (v *volume) getEvictionRank() (rank clock.Time) {
 		}
 		rank = max(rank, part.interval.End)
 	}
-	return cmp.Or(rank, v.interval.End).Add(-time.Duration(v.tier.getExcessLevel()) * time.Duration(cluster.MaxRetention))
+	tier := v.getEvictionTier()
+	if rank = cmp.Or(rank, v.interval.End); tier == tierExcess {
+		rank = rank.Add(-time.Duration((v.computeOverrun() - 1) * float64(max(v.disk.store.options.Now().Sub(v.interval.End), 0))))
+	}
+	return rank.Add(-time.Duration(tier) * time.Duration(cluster.MaxRetention))
 }

@@ -157,8 +157,7 @@ func (j Journal) Keep() {
 	defer j.store.mutex.Unlock()
 	for _, v := range j.volumes {
 		if v.state != volumeDeleted && v.tier == tierJournal {
-			v.tier, v.state = tierReserved, min(v.state, volumeIndexed)
-			v.disk.indexerSignal.notify()
+			v.reserve()
 		}
 	}
 }

@@ -25,6 +25,10 @@ type Policy struct {
 	Weights map[string]int
 	// BytesPerSecond has each camera's declared bitrate. A camera without one has no budget.
 	BytesPerSecond map[string]float64
+	// FormerRates has, by camera, the earlier bitrates, oldest first.
+	FormerRates map[string][]FormerRate
+	// OverBudgetCameras has those with cluster.Camera.IsOverBudget.
+	OverBudgetCameras map[string]bool
 	// UnexpiredEpochs lists, by camera, the epochs that may have video after its expiry time.
 	UnexpiredEpochs map[string][]uint32
 	// JournalWindows has, by camera and epoch, the cluster.ParityGroup.Window of the epochs that this node encodes.
@@ -92,7 +96,7 @@ func (s *Store) applyPolicy(policy *Policy) {
 	if s.holds == nil || !maps.EqualFunc(s.holds.byCamera, policy.Holds, slices.Equal) {
 		s.holds = &holdSet{policy.Holds}
 	}
-	s.resetBudgets(policy)
+	s.applyRaises(policy)
 	s.updateExpiries(policy)
 	s.policy = policy
 	for camera, eviction := range s.evictions {

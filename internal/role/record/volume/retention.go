@@ -102,8 +102,8 @@ func (d *disk) beginPass(requiredBytes int64, mayEvict bool) retentionPass {
 			}
 			candidate.cause, candidate.rank = cluster.CauseExpired, v.interval.End
 			expired = append(expired, candidate)
-		case v.tier.getExcessLevel() != tierReserved && s.isSpaceShort.Load():
-			candidate.excessThreshold = -int64(evictionShares[v.tier] * float64(d.spaceLimit))
+		case s.isSpaceShort.Load() && v.getEvictionTier() == tierExcess:
+			candidate.excessThreshold = -int64(excessEvictionShare * float64(d.spaceLimit))
 			fallthrough
 		case mayEvict:
 			candidate.rank = v.getEvictionRank()
