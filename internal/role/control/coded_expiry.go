@@ -91,7 +91,7 @@ func (r *retentionPolicy) findExpiryLimits(next *cluster.Settings) map[time.Dura
 			revision, start = camera.RetentionChange.Revision, 0
 		}
 		for _, hold := range camera.Holds {
-			revision, start = max(revision, hold.Revision), min(start, hold.Interval.Start)
+			revision, start = max(revision, hold.Revision), min(start, hold.Interval.Start.Add(-cluster.MaxKeyframeDistance))
 		}
 		switch {
 		case !r.haveMembersAssessed(camera, revision, reports):

@@ -88,9 +88,9 @@ func TestCodedVideoExpiresByWholeWindowsAndNoLaterThanOtherVideo(t *testing.T) {
 func TestExpiryWaitsUntilHeldVideoHasItsCopies(t *testing.T) {
 	runCodedHarness(t, func(t *testing.T, h *harness) {
 		h.reportParity(cluster.ParityReport{Revision: h.store.header.Revision})
-		start := h.getRecordedExpiry("0").Add(codedWindow + time.Second)
+		start := h.getRecordedExpiry("0").Add(codedWindow + time.Second) // of the earliest keyframe
 		require.Nil(t, h.holds.putHold(&controlclient.HoldRequest{Camera: "0", Hold: cluster.Hold{
-			ID: "hold", Interval: clock.Interval{Start: start, End: start.Add(time.Second)},
+			ID: "hold", Interval: clock.Interval{Start: start.Add(cluster.MaxKeyframeDistance), End: h.clock.Now()},
 		}}))
 		h.advanceTime(30 * time.Second)
 		require.Equal(t, start.Add(-time.Second), h.getRecordedExpiry("1"), "no node has seen the hold")

@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/parity"
+	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -188,7 +189,7 @@ func (r *round) applyAssessment(stripe *coded.Stripe, assessment parity.Assessme
 	}
 	work.hasLoss = stripe.SetVerdict(verdict) || work.hasLoss
 	if !assessment.ExcusesSecondCopy && !life.hasUnknownEpoch && !slices.ContainsFunc(life.unexpired, func(piece *parity.Piece) bool {
-		return !work.survey.hasTwoCopies(piece, piece.GetRun().Interval())
+		return !work.survey.hasTwoCopies(piece)
 	}) {
 		r.Stripes.DropRows(stripe.GetRowName())
 		return
@@ -213,8 +214,12 @@ func (r *round) limitExpiry(stripe *coded.Stripe, life stripeLifetime, lifetimes
 		return lifetimes[piece.Camera].ownRetention != life.shortest.ownRetention
 	}
 	if !slices.ContainsFunc(life.unexpired, func(piece *parity.Piece) bool {
-		return isOutliving(piece) && !work.survey.hasTwoCopies(piece, piece.GetRun().Interval()) ||
-			slices.ContainsFunc(lifetimes[piece.Camera].holds, func(hold cluster.Hold) bool { return !work.survey.hasTwoCopies(piece, hold.Interval) })
+		return isOutliving(piece) && !work.survey.hasTwoCopies(piece) ||
+			slices.ContainsFunc(lifetimes[piece.Camera].holds, func(hold cluster.Hold) bool {
+				// Only a node with a copy knows the keyframe from which repair copies held video.
+				return !work.survey.hasCopies(piece, hold.Interval, cluster.WriteCopyCount) ||
+					!work.survey.hasCopies(piece, volume.GetHoldBounds(hold.Interval), 1)
+			})
 	}) {
 		return
 	}

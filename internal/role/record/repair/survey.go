@@ -172,9 +172,13 @@ func (r *Repairer) fetchRows(ctx context.Context, node *parity.Node, address str
 	return nil
 }
 
-// hasTwoCopies reports whether two staying machines have every segment of a piece that overlaps interval. The journal
-// does not count, because a stripe can make the encoder drop it.
-func (s *survey) hasTwoCopies(piece *parity.Piece, interval clock.Interval) bool {
+func (s *survey) hasTwoCopies(piece *parity.Piece) bool {
+	return s.hasCopies(piece, piece.GetRun().Interval(), cluster.WriteCopyCount)
+}
+
+// hasCopies reports whether count staying machines have every segment of a piece that overlaps interval. The journal does
+// not count, because a stripe can make the encoder drop it.
+func (s *survey) hasCopies(piece *parity.Piece, interval clock.Interval, count int) bool {
 	e := s.inventories[piece.EpochID]
 	for instant := max(piece.Start, interval.Start); instant < min(piece.End, interval.End); {
 		ends := map[string]clock.Time{} // by machine
@@ -188,7 +192,7 @@ func (s *survey) hasTwoCopies(piece *parity.Piece, interval clock.Interval) bool
 				ends[member.Node.Machine] = max(ends[member.Node.Machine], runs[index].End)
 			}
 		}
-		if len(ends) < cluster.WriteCopyCount {
+		if len(ends) < count {
 			return false
 		}
 		instant = slices.Min(slices.Collect(maps.Values(ends)))
