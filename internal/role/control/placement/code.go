@@ -21,8 +21,9 @@ const (
 
 // Code is the parity that some record machines support. The zero value is none.
 type Code struct {
-	ColumnCount  int
-	machineCount int
+	ColumnCount int
+	// slotCount is the number of shards that the failure domains can take together.
+	machineCount, slotCount int
 	// sharesRowDomain means that both rows must be in one failure domain. The encoder's has no data, so a second row
 	// elsewhere would cost a column.
 	sharesRowDomain bool
@@ -52,7 +53,7 @@ func computeCode(nodes []cluster.Node) Code {
 		return Code{}
 	}
 	// With a slot to spare, the columns could hardly be filled evenly.
-	return Code{columnCount, len(machines), pairCount > 0 && slotCount <= columnCount+2*cluster.ParityRowCount}
+	return Code{columnCount, len(machines), slotCount, pairCount > 0 && slotCount <= columnCount+2*cluster.ParityRowCount}
 }
 
 // GetCode returns the code of new epochs.

@@ -12,6 +12,10 @@ import (
 const (
 	// With camerasPerGroup, a stripe's columns fill evenly. Groups have half of that where more of them spread the rows.
 	camerasPerGroup = 48
+	// A machine's cameras go to up to this many groups, whose nodes rebuild it together. It bounds a writer's connections.
+	maxReachedGroupCount = 100
+	// With fewer groups than this, each needs every machine.
+	minSparingGroupCount = 8
 	// An encoder's journal takes at most this share of a node's bandwidth.
 	maxJournalShare = 0.25
 	// Cameras leave the other groups while one has less than this share of the mean.
@@ -171,8 +175,8 @@ func (l *Load) ChooseCodedNodeset(request CodedRequest) ([]string, *cluster.Pari
 	return nil, nil
 }
 
-// listCandidateGroups adds a new group while there are too few. It prefers the encoders in the writer's subset, which bounds
-// its connections.
+// listCandidateGroups adds a new group while there are too few. In a large cluster it prefers the encoders in the
+// writer's subset.
 func (l *Load) listCandidateGroups(request CodedRequest, members []Member) []groupKey {
 	ownRetention := request.Camera.Spec.Retention
 	count := l.computeGroupCount(request.Topology, ownRetention, request.ClusterRetention)
@@ -190,7 +194,7 @@ func (l *Load) listCandidateGroups(request CodedRequest, members []Member) []gro
 		}
 	}
 	near := slices.DeleteFunc(slices.Clone(groups), func(key groupKey) bool { return !isMember[key.encoder] })
-	if len(near) >= minColumnCount {
+	if len(groups) > maxReachedGroupCount && len(near) >= minColumnCount {
 		return near
 	}
 	return groups
@@ -229,11 +233,23 @@ func (l *Load) chooseGroup(topology *Topology, groups []groupKey, dataNode *clus
 				cost += columnCount * bytes
 			}
 		}
+		if len(groups) >= minSparingGroupCount && topology.isSpareDomain(key, domain) {
+			cost += float64(l.Total.MainBytesPerSecond)
+		}
 		if cost < bestCost {
 			best, bestCost, found = key, cost, true
 		}
 	}
 	return best, found
+}
+
+// isSpareDomain reports whether a group should take no video from a failure domain. A rebuilt row needs a machine and a domain
+// with room for another shard, and the rows of a lost machine need many.
+func (t *Topology) isSpareDomain(key groupKey, domain string) bool {
+	const usedSlotCount = 16 // fill ten columns evenly
+	count := len(t.recordDomains)
+	index, _ := slices.BinarySearch(t.recordDomains, domain)
+	return (index+int(hashNames(key.encoder)>>32))%count < count*(t.code.slotCount-usedSlotCount)/(2*t.code.slotCount)
 }
 
 // addSpares completes nodeset with available members in the failure domains that have the fewest.

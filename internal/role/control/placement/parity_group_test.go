@@ -115,7 +115,7 @@ func (c *codedCluster) measureSpace(t *testing.T) (factor, fullestShare float64)
 
 func TestAdmissionReservesWhatTheGroupsStore(t *testing.T) {
 	for _, shape := range []struct{ machineCount, rackCount, cameraCount int }{
-		{65, 12, 6000}, {74, 6, 6000}, {24, 3, 1000}, {30, 0, 300}, {18, 6, 150}, {14, 0, 560}, {14, 0, 150}, {14, 0, 60}, {10, 0, 100}, {7, 0, 24}, {6, 0, 240},
+		{65, 12, 6000}, {30, 6, 1000}, {24, 3, 1000}, {30, 0, 300}, {18, 6, 150}, {14, 0, 560}, {14, 0, 150}, {14, 0, 60}, {10, 0, 100}, {7, 0, 24}, {6, 0, 240},
 	} {
 		for _, isConverged := range []bool{false, true} {
 			t.Run(fmt.Sprint(shape, isConverged), func(t *testing.T) {

@@ -5,6 +5,7 @@ package placement
 import (
 	"cmp"
 	"hash/fnv"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type Topology struct {
 
 	code, reservedCode  Code
 	recordNodesByDomain map[string][]*cluster.Node
+	recordDomains       []string // in order
 	// minRecordBandwidth is the lowest disk or network bandwidth that a writable node declares, or zero.
 	minRecordBandwidth float64
 }
@@ -104,6 +106,7 @@ func (t *Topology) indexRecordNodes() {
 			}
 		}
 	}
+	t.recordDomains = slices.Sorted(maps.Keys(t.recordNodesByDomain))
 }
 
 func (t *Topology) addNode(name string, node *cluster.Node) {

@@ -65,7 +65,7 @@ func (d *Decoder) Read(ctx context.Context, mode protocol.ReadMode, camera strin
 		var body []byte
 		if err == nil {
 			column, bytes, _ := manifest.Locate(id, sequence)
-			body, err = d.rebuildRange(ctx, shardRange{piece.stripe, manifest, column, bytes, 0})
+			body, err = d.rebuildRange(ctx, shardRange{manifest, column, bytes, 0})
 		}
 		if err == nil {
 			return segment.Segment{Header: manifest.FindEntry(id, sequence).Header, Body: bufferpool.Copy(body)}, nil
@@ -76,9 +76,24 @@ func (d *Decoder) Read(ctx context.Context, mode protocol.ReadMode, camera strin
 		cmp.Or(failures, volume.ErrNotFound))
 }
 
+// FetchManifest reads the manifest of a row on another node.
+func (d *Decoder) FetchManifest(ctx context.Context, node, name string, row int) (*parity.Manifest, error) {
+	read := func(ctx context.Context, name string, row uint32, sequence uint64) (segment.Segment, error) {
+		item := d.readCopy(ctx, node, protocol.Request{Kind: protocol.KindRead, Camera: name, Epoch: row, Sequence: sequence, Mode: protocol.ReadForRepair})
+		if item.Body == nil {
+			return item, fmt.Errorf("node %q does not return chunk %d of row %d of stripe %q", node, sequence, row, name)
+		}
+		return item, nil
+	}
+	summary, err := readSummary(ctx, read, name, uint32(row))
+	if err != nil {
+		return nil, err
+	}
+	return readManifest(ctx, read, summary, uint32(row))
+}
+
 // shardRange is bytes of a column or, after the columns, of a row.
 type shardRange struct {
-	stripe   *Stripe
 	manifest *parity.Manifest
 	shard    int
 	bytes    parity.Range
@@ -87,9 +102,9 @@ type shardRange struct {
 
 // ReadForRepair returns bytes of a shard, from its holders or else from the other shards. In a column, bytes consists of
 // whole entries. The caller releases the result. readBytes estimates what was read for it.
-func (d *Decoder) ReadForRepair(ctx context.Context, stripe *Stripe, manifest *parity.Manifest, shard int,
+func (d *Decoder) ReadForRepair(ctx context.Context, manifest *parity.Manifest, shard int,
 	bytes parity.Range) (_ *bufferpool.Buffer, readBytes int64, _ error) {
-	selected := shardRange{stripe, manifest, shard, bytes, protocol.ReadForRepair}
+	selected := shardRange{manifest, shard, bytes, protocol.ReadForRepair}
 	if parts := d.fetchShard(ctx, selected); parts != nil {
 		defer releaseSegments(parts)
 		return joinParts(selected, parts), bytes.Size, nil
@@ -190,7 +205,7 @@ func listStoredParts(selected shardRange) (parts []storedPart) {
 		end := selected.bytes.Offset + selected.bytes.Size
 		for offset := selected.bytes.Offset / ChunkSize * ChunkSize; offset < end; offset += ChunkSize {
 			parts = append(parts, storedPart{
-				parity.EpochID{Camera: selected.stripe.name, Epoch: uint32(row)}, getChunkSequence(offset), m.FirstRowHolders[row],
+				parity.EpochID{Camera: getRowName(&m.Stripe), Epoch: uint32(row)}, getChunkSequence(offset), m.FirstRowHolders[row],
 				m.Columns[0][0].EpochID, func(item segment.Segment) bool {
 					return int64(len(item.Body.Bytes)) == min(ChunkSize, m.RowBytes-offset) && segment.ComputeChecksum(item.Body.Bytes) == item.CRC32C
 				},

@@ -103,7 +103,7 @@ func (x *Index) LoadRow(ctx context.Context, name string, row uint32) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	summary, err := readSummary(ctx, x.store, name, row)
+	summary, err := readSummary(ctx, x.store.Read, name, row)
 	if err != nil {
 		return err
 	}
@@ -222,7 +222,7 @@ func (x *Index) GetManifest(ctx context.Context, stripe *Stripe) (*parity.Manife
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout) // Other callers may wait too.
 		defer cancel()
 		for row := range uint32(parity.RowCount) {
-			manifest, err := readManifest(ctx, x.store, stripe.Summary, row)
+			manifest, err := readManifest(ctx, x.store.Read, stripe.Summary, row)
 			if err == nil {
 				x.manifests.Add(stripe.Stripe.ID, manifest)
 				return manifest, nil

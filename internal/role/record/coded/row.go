@@ -45,8 +45,10 @@ func (s *Summary) getLastSequence() uint64 {
 }
 
 // GetRowName returns the Header.Camera of the stripe's rows.
-func (s *Summary) GetRowName() string {
-	return volume.FormatRowName(s.Stripe.OwnRetention, hex.EncodeToString(s.Stripe.ID[:]))
+func (s *Summary) GetRowName() string { return getRowName(&s.Stripe) }
+
+func getRowName(stripe *parity.Stripe) string {
+	return volume.FormatRowName(stripe.OwnRetention, hex.EncodeToString(stripe.ID[:]))
 }
 
 func (s *Summary) buildSegment(row int, sequence uint64, data []byte) segment.Segment {
@@ -93,8 +95,11 @@ func (w *RowWriter) WriteMetadata(row int, consume func(segment.Segment) error) 
 	return consume(w.buildSegment(row, summarySequence, data))
 }
 
-func readSummary(ctx context.Context, store *volume.Store, name string, row uint32) (*Summary, error) {
-	item, err := store.Read(ctx, name, row, summarySequence)
+// segmentReader is like volume.Store.Read.
+type segmentReader func(ctx context.Context, camera string, epoch uint32, sequence uint64) (segment.Segment, error)
+
+func readSummary(ctx context.Context, read segmentReader, name string, row uint32) (*Summary, error) {
+	item, err := read(ctx, name, row, summarySequence)
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +116,10 @@ func readSummary(ctx context.Context, store *volume.Store, name string, row uint
 	return summary, nil
 }
 
-func readManifest(ctx context.Context, store *volume.Store, summary *Summary, row uint32) (*parity.Manifest, error) {
+func readManifest(ctx context.Context, read segmentReader, summary *Summary, row uint32) (*parity.Manifest, error) {
 	data := make([]byte, 0, summary.ManifestBytes)
 	for sequence := summary.getManifestSequence(); sequence <= summary.getLastSequence(); sequence++ {
-		item, err := store.Read(ctx, summary.GetRowName(), row, sequence)
+		item, err := read(ctx, summary.GetRowName(), row, sequence)
 		if err != nil {
 			return nil, fmt.Errorf("read the manifest of stripe %x: %w", summary.Stripe.ID, err)
 		}

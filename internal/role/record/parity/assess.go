@@ -6,9 +6,14 @@ import (
 	"hash/fnv"
 	"math/bits"
 	"slices"
+	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
+
+// rowPeriod is the capture time whose rebuilt rows go to one node, which joins all their epochs.
+const rowPeriod = 12 * time.Hour
 
 // Transfer gives a part of a stripe to a node. The sender copies it from a whole copy or rebuilds it. It first adds the
 // destination to the nodeset of the span's epoch, or for a row to that of every epoch of the stripe.
@@ -275,12 +280,13 @@ func (p *planner) listCandidates(moved part, isEligible func(*Node) bool, getCos
 	ranks, id := map[*Node]uint64{}, moved.Span.EpochID
 	if moved.IsRow() {
 		id = EpochID{Camera: p.stripe.FirstRowHolders[0] + p.stripe.FirstRowHolders[1], Epoch: uint32(moved.Row)}
+		id.Epoch += RowCount * uint32(p.stripe.WindowEnd/clock.Time(rowPeriod))
 	}
 	candidates := slices.DeleteFunc(slices.Clone(p.survey.Nodes), func(node *Node) bool {
 		hash := fnv.New64a()
 		_, _ = hash.Write(binary.BigEndian.AppendUint32([]byte(node.Name+id.Camera), id.Epoch)) // It never fails.
 		ranks[node] = hash.Sum64() * 0x9e3779b97f4a7c15 >> 1
-		if !slices.Contains(p.survey.Epochs[id].Nodeset, node.Name) && (!moved.IsRow() || node.Name != moved.firstHolder) {
+		if !slices.Contains(p.survey.Epochs[id].Nodeset, node.Name) && (!moved.IsRow() || p.survey.SpreadsRows || node.Name != moved.firstHolder) {
 			ranks[node] |= 1 << 63
 		}
 		return !node.isStaying() || !isEligible(node)

@@ -77,6 +77,8 @@ type Survey struct {
 	// IsViewCurrent means that control answered at the start of the round. An older view lacks the members that repair has
 	// added, and the reclaim time that explains missing segments.
 	IsViewCurrent bool
+	// SpreadsRows sends the rows of each period to another node, and not back to their first holder.
+	SpreadsRows bool
 }
 
 func (s *Survey) findNode(name string) *Node {

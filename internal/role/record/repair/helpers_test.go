@@ -40,6 +40,7 @@ type testCluster struct {
 	members       map[string]*testMember
 	announced     protocol.Watermark
 	reservedBytes int64
+	revision      atomic.Int64
 	// cipher, if set, replaces that of the network, to read the disks of another cluster.
 	cipher *segment.Cipher
 
@@ -139,6 +140,9 @@ func (c *testCluster) updateNode(name string, update func(*cluster.Node)) {
 	defer c.mutex.Unlock()
 	updated := c.nodes[name]
 	update(&updated)
+	if updated.State != c.nodes[name].State {
+		updated.StateRevision = c.revision.Add(1)
+	}
 	c.nodes[name] = updated
 	for _, member := range c.members {
 		member.repairer.RequestRound()
@@ -261,7 +265,7 @@ func (c *testCluster) GetSettings() cluster.Settings {
 	return c.settings
 }
 
-func (c *testCluster) GetRevision() int64 { return 1 }
+func (c *testCluster) GetRevision() int64 { return c.revision.Load() }
 
 func (c *testCluster) SyncView(context.Context) error { return nil }
 

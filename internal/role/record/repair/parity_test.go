@@ -273,6 +273,7 @@ func TestSegmentsAboveTheBudgetOfTheirDataNodeKeepTwoCopies(t *testing.T) {
 		c.members["data-0"].store.SetPolicy(volume.Policy{
 			Retention: time.Hour, BytesPerSecond: map[string]float64{"0": 1}, OverBudgetCameras: map[string]bool{"0": true},
 		})
+		c.members["data-0"].store.SetSpaceShort(true)
 		c.startRepair(codedNodes...)
 		c.recordCodedVideo()
 		c.requireHealthy(0) // Two columns are too few.
@@ -368,7 +369,7 @@ func TestDecommissionKeepsTheToleranceOfTwoMachines(t *testing.T) {
 			c.updateNode(leaving, func(n *cluster.Node) { n.State = cluster.NodeDecommissioning })
 			require.Eventually(t, func() bool {
 				return !slices.ContainsFunc(c.ListCameras(), func(camera cluster.Camera) bool { return slices.Contains(camera.Epochs[0].Nodeset, leaving) })
-			}, waitTimeout, time.Millisecond)
+			}, waitTimeout, 50*time.Millisecond)
 			for _, name := range []string{leaving, "data-1", "data-2"} {
 				c.killMember(name)
 			}

@@ -36,8 +36,8 @@ import (
 const (
 	// DefaultNetworkShare of the node's network bandwidth is used for repair. See journal/repair-time.md.
 	DefaultNetworkShare = 0.12
-	// decodeRateFactor times that rate is read from other nodes to rebuild shards: 400 MB/s on 10 Gbit/s.
-	decodeRateFactor = 8.0 / 3
+	// decodeRateFactor times that rate is read from other nodes to rebuild shards: 600 MB/s on 10 Gbit/s.
+	decodeRateFactor = 4
 
 	// Rounds start on events. idleInterval bounds the delay when a notification is lost.
 	idleInterval = time.Minute
@@ -130,6 +130,7 @@ func New(server *rpc.Server, config Config) *Repairer {
 	r.lossAnnouncedAt.Store(int64(r.startedAt))
 	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)
 	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
+	rebuildRow.Handle(server, rpc.FromRecord, r.serveRowRequest)
 	getRows.Handle(server, rpc.FromRecord, r.serveRows)
 	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)
 	copyProtocol.Handle(server, rpc.FromRecord, r.receiveCopies)

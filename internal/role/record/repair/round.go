@@ -115,7 +115,8 @@ func (r *round) addEpoch(ctx context.Context, camera *cluster.Camera, inventory 
 	}
 	isLeaving := inventory.getSelf().Node.State == cluster.NodeDecommissioning
 	r.isIncomplete = r.isIncomplete || !plan.IsReplicated || isLeaving
-	if isLeaving && plan.IsReplicated && epoch.IsFinal() && inventory.arePartnersReplicated() {
+	if isLeaving && plan.IsReplicated && epoch.IsFinal() && !r.stripes.progress.pendingEpochs[inventory.getID()] &&
+		inventory.arePartnersReplicated() {
 		r.epochsToLeave = append(r.epochsToLeave, inventory.getID())
 	}
 }

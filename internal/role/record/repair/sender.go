@@ -101,10 +101,8 @@ func (r *Repairer) sendSegment(ctx context.Context, stream *copyStream, item seg
 	if stream.hasFailed.Load() {
 		return nil // The failure is recorded.
 	}
-	if !isRow(item.Header) {
-		if err := r.joinNodeset(ctx, stream, epochID{item.Camera, item.Epoch}); err != nil {
-			return err
-		}
+	if err := r.joinNodeset(ctx, stream, epochID{item.Camera, item.Epoch}); err != nil {
+		return err
 	}
 	if err := waitForBytes(ctx, r.sendLimiter, len(item.Body.Bytes)); err != nil {
 		stream.hasFailed.Store(true)

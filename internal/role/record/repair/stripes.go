@@ -16,6 +16,13 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
+const (
+	// A round with many stripes transfers for this many times as long as it has assessed them.
+	assessmentDutyDivisor = 10
+	// Beyond maxReturnedRowCount, rebuilt rows go to many nodes. Fewer return to their first holder, which is a member already.
+	maxReturnedRowCount = 64
+)
+
 // stripeProgress is what other goroutines know of a round's stripes. It is read-only once published.
 type stripeProgress struct {
 	revision int64
@@ -45,9 +52,10 @@ type stripeRound struct {
 	report        cluster.ParityReport
 	survey        *survey
 	// healthy has the stripes that replace their journal copies.
-	healthy map[*coded.Stripe]bool
-	repairs []stripeRepair
-	hasLoss bool
+	healthy        map[*coded.Stripe]bool
+	repairs        []stripeRepair
+	hasLoss        bool
+	assessmentTime time.Duration
 }
 
 // stripeRepair is a stripe for which this node makes transfers.
@@ -83,7 +91,9 @@ func (r *round) assessStripes(ctx context.Context, cameras []cluster.Camera, epo
 	if len(work.local) > 0 {
 		work.survey = newSurvey(epochs, work.isViewCurrent)
 		r.collectRows(ctx, work.survey, work.local)
+		start := time.Now()
 		assessments := r.assessWithTargets(ctx)
+		work.assessmentTime = min(time.Since(start), callTimeout)
 		lifetimes := listLifetimes(r.Control.GetSettings(), cameras)
 		for index, stripe := range work.local {
 			r.applyAssessment(stripe, assessments[index], lifetimes)
@@ -112,6 +122,7 @@ func (r *round) assessWithTargets(ctx context.Context) []parity.Assessment {
 		if assessments[index] = s.Assess(&stripe.Stripe); !assessments[index].AllowsDrop && !hasTargets && s.IsViewCurrent {
 			targets := r.getTargets(ctx)
 			s.addTargets(targets)
+			s.SpreadsRows = s.countMissingRows(r.stripes.local) > maxReturnedRowCount
 			s.IsViewCurrent, hasTargets = targets.isComplete && r.syncView(ctx), true
 			assessments[index] = s.Assess(&stripe.Stripe)
 		}
@@ -242,7 +253,7 @@ func (r *round) countStripe(stripe *coded.Stripe, assessment parity.Assessment) 
 		}
 		r.backlog.PendingBytes++
 	}
-	if assessment.Repairer != r.Name {
+	if work.survey.chooseRepairer(&stripe.Stripe, assessment) != r.Name {
 		return
 	}
 	if len(assessment.Transfers) > 0 {

@@ -121,6 +121,23 @@ func (s *survey) listRowCandidates(stripe *parity.Stripe) (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return s.nodes[name].Presence != parity.Answered })
 }
 
+// countMissingRows returns the number of rows that no node has.
+func (s *survey) countMissingRows(stripes []*coded.Stripe) int {
+	present := map[parity.RowID]bool{}
+	for _, node := range s.Nodes {
+		maps.Copy(present, node.Rows)
+	}
+	return parity.RowCount*len(stripes) - len(present)
+}
+
+// chooseRepairer gives half of the stripes to the partner while it has its row, which spreads the reads of a rebuild.
+func (s *survey) chooseRepairer(stripe *parity.Stripe, assessment parity.Assessment) string {
+	if partner := s.nodes[stripe.FirstRowHolders[1]]; partner != nil && partner.Rows[parity.RowID{Stripe: stripe.ID, Row: 1}] && stripe.ID[0]%2 == 1 {
+		return partner.Name
+	}
+	return assessment.Repairer
+}
+
 // collectRows sets Node.Rows. A node that fails to answer is awaited.
 func (r *round) collectRows(ctx context.Context, s *survey, stripes []*coded.Stripe) {
 	stripesByNode := map[string][]*coded.Stripe{}

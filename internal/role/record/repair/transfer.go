@@ -26,7 +26,7 @@ const (
 	frameEnd                     // empty
 	frameResult                  // an error message, or empty when every segment is durable
 	// These are like frameSegment, since cluster.FormatVersion3.
-	frameShard  // a segment or a chunk of a row that restores a stripe
+	frameShard  // a segment that restores a stripe
 	frameNewRow // a chunk of an encoder's second row, which is part of recording
 )
 
