@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,7 +17,7 @@ const (
 	// minPackedEpochCount is the length of the shortest history that is worth packing.
 	minPackedEpochCount = 8
 	// A packed epoch starts with these flags and its Format above them. isEscaped replaces all the rest with CBOR.
-	isEscaped, isImport, isPlanned, formatShift = 1, 2, 4, 3
+	isEscaped, isImport, isPlanned, isCoded, formatShift = 1, 2, 4, 8, 4
 )
 
 // EpochPacker stores the final epochs of cameras in a fifth of their memory, without pointers. The bytes never leave the
@@ -106,7 +107,7 @@ func (p *EpochPacker) appendEpoch(data []byte, epoch, previous *Epoch) []byte {
 	seal, flags := epoch.Seal, int64(epoch.Format)<<formatShift
 	usual := Epoch{
 		Number: epoch.Number, Import: epoch.Import, IsPlanned: epoch.IsPlanned, Format: epoch.Format, MoveReason: epoch.MoveReason,
-		Owner: epoch.Owner, Nodeset: epoch.Nodeset, OpenedAt: epoch.OpenedAt, Domains: epoch.Domains,
+		Owner: epoch.Owner, Nodeset: epoch.Nodeset, OpenedAt: epoch.OpenedAt, Domains: epoch.Domains, Parity: epoch.Parity,
 		Seal: &Seal{LastSequence: seal.LastSequence, Start: seal.Start, End: seal.End, SealedAt: seal.SealedAt},
 	}
 	if !usual.isEqual(epoch) {
@@ -119,6 +120,9 @@ func (p *EpochPacker) appendEpoch(data []byte, epoch, previous *Epoch) []byte {
 	if epoch.IsPlanned {
 		flags |= isPlanned
 	}
+	if epoch.Parity != nil {
+		flags |= isCoded
+	}
 	for _, value := range [...]int64{
 		flags, int64(epoch.Number - previous.Number), p.getTextIndex(string(epoch.MoveReason)), p.getTextIndex(epoch.Owner),
 		int64(epoch.OpenedAt - previous.OpenedAt), int64(seal.LastSequence), int64(seal.Start - epoch.OpenedAt),
@@ -128,6 +132,11 @@ func (p *EpochPacker) appendEpoch(data []byte, epoch, previous *Epoch) []byte {
 	}
 	for _, member := range epoch.Nodeset {
 		data = binary.AppendVarint(data, p.getTextIndex(member))
+	}
+	if group := epoch.Parity; group != nil {
+		for _, value := range [...]int64{p.getTextIndex(group.Encoder), p.getTextIndex(group.Partner), int64(group.ColumnCount), int64(group.Window)} {
+			data = binary.AppendVarint(data, value)
+		}
 	}
 	return append(binary.AppendVarint(data, int64(len(epoch.Domains))), epoch.Domains...)
 }
@@ -159,6 +168,9 @@ func (p *packedEpochs) decodeEpochs(spareCount int) []Epoch {
 			members = append(members, (*texts)[readValue()])
 		}
 		epoch.Nodeset = slices.Clip(members[start:])
+		if flags&isCoded != 0 {
+			epoch.Parity = &ParityGroup{(*texts)[readValue()], (*texts)[readValue()], int(readValue()), time.Duration(readValue())}
+		}
 		if count := readValue(); count > 0 {
 			epoch.Domains, data = data[:count:count], data[count:]
 		}

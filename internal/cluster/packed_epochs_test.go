@@ -27,7 +27,9 @@ func TestPackedCameraExpandsToTheSameEpochs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		camera := &Camera{Epochs: rapid.SliceOfN(usual, 10, 14).Draw(t, "epochs")}
 		unusual := &camera.Epochs[rapid.IntRange(0, 9).Draw(t, "index")]
-		switch rapid.IntRange(0, 3).Draw(t, "kind") {
+		switch rapid.IntRange(0, 4).Draw(t, "kind") {
+		case 4:
+			unusual.Parity = &ParityGroup{"a", "b", 10, 4 * time.Second}
 		case 1:
 			unusual.Seal.IsTailLost = true
 		case 2:

@@ -312,6 +312,9 @@ func (r *round) runTransfers(manifest *Manifest, transfers []Transfer) {
 }
 
 func (r *round) dropJournalCopies(manifest *Manifest) {
+	if (r.has(overlappingRounds) || r.has(slowDrop)) && !r.isEnding && r.node.journal[r.findSegment(&manifest.Entries[0][0])] != nil {
+		r.wakeStep = r.step + r.random.IntN(8*stepsPerSecond)
+	}
 	r.yield()
 	for _, column := range manifest.Entries {
 		for position := range column {

@@ -57,6 +57,9 @@ const (
 	decommissionAsksOnlyTheLeavingNode mutation = "decommission_asks_only_the_leaving_node"
 )
 
+// slowDrop is no fault. It stalls each round between its verdict and its drop, as overlappingRounds does to expose its own.
+const slowDrop mutation = "slow_drop"
+
 // firstFailingSeeds says where the search for a failure starts, so that it is short while the simulation is unchanged.
 var firstFailingSeeds = map[mutation]uint64{
 	dropAfterBothRows: 148, dropAfterOneRow: 13, rowConfirmedBeforeFsync: 4, noDomainLimit: 1, machinesOnlyWithoutDeclaration: 1,
@@ -373,7 +376,7 @@ func TestOracleCatchesEachMutation(t *testing.T) {
 			for seed := firstSeed; seed < firstSeed+maxMutationSeedCount; seed++ {
 				if failure, _ := runSimulation(seed, m); failure != "" {
 					t.Logf("seed %d: %s", seed, failure)
-					failure, _ = runSimulation(seed, "")
+					failure, _ = runSimulation(seed, map[mutation]mutation{overlappingRounds: slowDrop}[m])
 					require.Empty(t, failure, "seed %d fails without the mutation", seed)
 					return
 				}
