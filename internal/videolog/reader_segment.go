@@ -201,7 +201,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 					position++
 				}
 				nodes, modes = slices.Insert(nodes, position, received.node), slices.Insert(modes, position, protocol.ReadDecoded)
-pending = append(pending, received.node)
+				pending = append(pending, received.node)
 			}
 			if received.Status != protocol.StatusOK && received.Status != protocol.StatusNotFound {
 				silentCount++

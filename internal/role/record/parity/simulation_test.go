@@ -66,7 +66,7 @@ var firstFailingSeeds = map[mutation]uint64{
 	oldJournalCopyDeleted: 0, journalCopyDeletedOnFullDisk: 40, destinationOutsideNodeset: 2, tailOmitsCodedSegments: 14,
 	fenceIgnored: 3, expiryBySegment: 0, stripeSpansWindows: 0, reclaimIgnoresHolds: 11, reclaimTimeReadAfterAudit: 113,
 	reclaimIgnoresWithdrawnStripes: 36, unrecoverableStripeDelaysReclaim: 2521, heldVideoHasTwoCopies: 0, noWithdrawal: 79,
-	withdrawalNotAnnounced: 168, decommissionAsksOnlyTheLeavingNode: 94, overlappingRounds: 1542, receiverKeepsCleanReport: 3660,
+	withdrawalNotAnnounced: 168, decommissionAsksOnlyTheLeavingNode: 94, overlappingRounds: 861, receiverKeepsCleanReport: 3660,
 }
 
 // simulation is a cluster whose tasks interleave at every message, in an order that the seed decides.

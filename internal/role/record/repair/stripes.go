@@ -207,7 +207,7 @@ func (r *round) applyAssessment(stripe *coded.Stripe, assessment parity.Assessme
 	}
 	work.healthy[stripe] = assessment.AllowsDrop && hasRow
 	if !assessment.IsUnrecoverable && !life.isBroken {
-		r.limitExpiry(stripe, life, lifetimes)
+		r.limitExpiry(life, lifetimes)
 	}
 	r.countStripe(stripe, assessment)
 }
@@ -219,7 +219,7 @@ func (s *survey) hasCopy(span parity.Span) bool {
 }
 
 // limitExpiry keeps a stripe whole while it has video that outlives it and lacks two copies.
-func (r *round) limitExpiry(stripe *coded.Stripe, life stripeLifetime, lifetimes map[string]*lifetime) {
+func (r *round) limitExpiry(life stripeLifetime, lifetimes map[string]*lifetime) {
 	work := &r.stripes
 	isOutliving := func(piece *parity.Piece) bool {
 		return lifetimes[piece.Camera].ownRetention != life.shortest.ownRetention

@@ -17,11 +17,10 @@ import (
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
-const (
-	// getRows takes row names, and returns coded.Index.GetCompleteRows for each.
-	getRows     rpc.Method[[]string, []byte] = "repair.v1/GetRows"
-	maxPageRows                              = 10_000
-)
+// getRows takes row names, and returns coded.Index.GetCompleteRows for each.
+const getRows rpc.Method[[]string, []byte] = "repair.v1/GetRows"
+
+const maxPageRows = 10_000
 
 func (r *Repairer) serveRows(_ context.Context, names []string) ([]byte, error) {
 	rows := make([]byte, len(names))
