@@ -5,6 +5,9 @@ import "time"
 // KeepaliveInterval is the longest that a working gateway leaves an event stream silent.
 const KeepaliveInterval = 250 * time.Millisecond
 
+// GatewayHeader names the gateway that serves an event stream, so that a client behind a load balancer can follow two.
+const GatewayHeader = "Faircam-Gateway"
+
 // EventState is the type of the events that carry a FeedState. A stream has them only with the parameter state=true.
 const EventState = "state"
 

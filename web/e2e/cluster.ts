@@ -16,7 +16,7 @@ const SIGN_IN_LINK_PATTERN = /http\S+#token=\S+(?=\s)/;
 interface ClusterFile {
   api_url: string;
   admin_token: string;
-  nodes: { name: string; pid: number; command: [string, ...string[]] }[];
+  nodes: { name: string; pid: number; metrics_url: string; command: [string, ...string[]] }[];
 }
 
 interface SimulatorFile {

@@ -74,6 +74,11 @@ test('the session, the feed, actions and video survive the loss of either gatewa
   const readGateway = () =>
     page.evaluate(async () => ((await (await fetch('/api/v1/status')).json()) as Status).gateway);
   for (const name of GATEWAYS) await expect.poll(readGateway).toBe(name);
+  const countFeeds = async (name: string) =>
+    /^faircam_gateway_streams\{kind="event"\} (\d+)$/m.exec(
+      await (await fetch(`${cluster.findNode(name).metrics_url}/metrics`)).text(),
+    )?.[1];
+  await vi.waitFor(async () => expect(await Promise.all(GATEWAYS.map(countFeeds))).toEqual(['1', '1']), 60_000);
 
   for (const [index, name] of GATEWAYS.entries()) {
     const camera = CAMERAS[index]?.id ?? '';

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/eventlog/feed"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
@@ -87,6 +88,7 @@ func (s *feedService) streamEvents(call *request, input *streamEventsInput) erro
 		defer bulk.Close()
 		limitSendBuffer(call.httpRequest, eventSendBufferSize)
 		call.writer.Header().Set("X-Accel-Buffering", "no")
+		call.writer.Header().Set(api.GatewayHeader, s.phases.env.Config.Name)
 		stream := &eventStream{
 			service: s, call: call, urgent: urgent, bulk: bulk, flow: s.streams.openFlow(call), sendsState: input.State,
 			cameras: urgentFilter.Cameras, openedAt: s.phases.env.Clock.Now(),

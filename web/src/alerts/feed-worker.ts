@@ -2,6 +2,7 @@
  * Holds the alert feed. As a shared worker it serves all tabs: over HTTP/1.1 a browser has six connections to a
  * gateway, so a feed for each tab would leave none for requests.
  */
+import { runBackupStream } from '../api/backup-stream';
 import type { ServerEvent } from '../api/event-parser';
 import { EventStream, MISSED_KEEPALIVE_MS } from '../api/event-stream';
 
@@ -28,7 +29,7 @@ addEventListener('connect', (event) => {
   }
 });
 
-new EventStream(['alert', 'alert_update'], {
+const stream = new EventStream(['alert', 'alert_update'], {
   onConnect(isResumed) {
     initialMessages = [FRESH_CONNECTION];
     broadcastMessage({ state: 'connected', isResumed });
@@ -42,6 +43,11 @@ new EventStream(['alert', 'alert_update'], {
     broadcastMessage({ event });
   },
 });
+
+void runBackupStream(
+  () => stream.gateway,
+  (event) => broadcastMessage({ event }),
+);
 
 // A browser can end a worker without telling its tabs, so they treat silence as a lost feed.
 setInterval(() => broadcastMessage({}), MISSED_KEEPALIVE_MS);

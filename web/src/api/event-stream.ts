@@ -4,6 +4,7 @@ import { buildUrl, fetchResponse, hasStatus } from './http';
 /** The gateway sends a keepalive every 250 ms, and one of the previous release every 500 ms. */
 export const MISSED_KEEPALIVE_MS = 600;
 export const SILENCE_TIMEOUT_MS = 2000;
+export const GATEWAY_HEADER = 'Faircam-Gateway';
 const MAX_CONNECTION_COUNT = 2;
 
 export interface StreamListener {
@@ -19,6 +20,8 @@ export interface StreamListener {
  * load balancer can give to another gateway. The connection that delivers first stays.
  */
 export class EventStream {
+  /** The name of the gateway that delivered last, or null if it is unknown. */
+  gateway: string | null = null;
   private readonly url: string;
   private readonly connections = new Set<AbortController>();
   /** The connection that delivered last. Undefined while the listener is told that there is none. */
@@ -64,7 +67,7 @@ export class EventStream {
     const closeConnection = () => connection.abort();
     let watchdog = setTimeout(closeConnection, SILENCE_TIMEOUT_MS);
     try {
-      const { body } = await fetchResponse(this.url, {
+      const { body, headers } = await fetchResponse(this.url, {
         headers: isResumed ? { 'Last-Event-ID': this.cursor } : {},
         signal: connection.signal,
         cache: 'no-store',
@@ -73,6 +76,7 @@ export class EventStream {
       for (let chunk = await reader?.read(); chunk?.value && !connection.signal.aborted; chunk = await reader?.read()) {
         clearTimeout(watchdog);
         watchdog = setTimeout(closeConnection, SILENCE_TIMEOUT_MS);
+        this.gateway = headers.get(GATEWAY_HEADER);
         this.selectPrimary(connection, isResumed);
         for (const event of parser.parseChunk(chunk.value)) this.listener.onEvent(event);
         this.cursor = parser.cursor;
