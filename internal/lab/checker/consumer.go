@@ -15,8 +15,6 @@ const (
 	// resumes on the next gateway.
 	roamingOnlineTime  = 3 * time.Second
 	roamingOfflineTime = time.Second
-
-	alertListPeriod = 5 * time.Second
 )
 
 // consumeAlerts follows the alert feed until ctx ends.
@@ -69,30 +67,6 @@ func (o *Observer) streamAlerts(ctx context.Context, gateways *Gateways, gateway
 		onEvent(event.ID)
 		return nil
 	})
-}
-
-// listStoredAlerts queries the alerts of the last retention period until the run is over.
-func (o *Observer) listStoredAlerts(ctx context.Context) {
-	end := o.config.Duration + minSettleTime
-	for next := alertListPeriod; next < o.config.Duration+MaxSettleTime && o.sleepUntil(ctx, next); {
-		start := o.config.ClusterStart.Add(max(-LeadTime, next-min(o.config.Retention, time.Minute)))
-		alerts, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Alert,
-			error) {
-			return client.ListAlerts(ctx, "", start, time.Time{})
-		})
-		if err != nil {
-			o.countRetry("list alerts", err)
-			next = o.getElapsed() + retryDelay
-			continue
-		}
-		for _, alert := range alerts {
-			o.addAlert(alert, true)
-		}
-		if next >= end {
-			return
-		}
-		next = min(next+alertListPeriod, end)
-	}
 }
 
 func (o *Observer) addAlert(alert api.Alert, stored bool) {

@@ -155,6 +155,11 @@ func (e *evaluation) measureFailover(camera *cameraEvaluation, faultIndex int) {
 			failedEpoch = max(failedEpoch, segment.getEpoch())
 		}
 	}
+	if slices.ContainsFunc(segments, func(segment Segment) bool { // The camera had just moved to another owner.
+		return segment.getEpoch() == failedEpoch && segment.Start > start+reportingTimeout
+	}) {
+		return
+	}
 	segments = slices.DeleteFunc(slices.Clone(segments), func(segment Segment) bool {
 		return segment.getEpoch() <= failedEpoch || segment.End <= start || segment.Start > fault.End+outageRecoveryTime
 	})

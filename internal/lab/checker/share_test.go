@@ -151,3 +151,14 @@ func TestPhasesFollowTheDefinitions(t *testing.T) {
 	assert.InDelta(t, 4550, result.Faults[0].Measures["failover.first_acknowledgement_ms.max"], 0)
 	assert.Equal(t, []float64{1, 0}, []float64{result.Measures[measureMoves], result.Measures[measureMovesWithoutFailure]})
 }
+
+func TestCameraThatLeftItsOwnerBeforeAFailureHasNoFailoverPhase(t *testing.T) {
+	r := newTestRun()
+	r.addNodeFault(scenario.Kill, 10.5, ownerNode)
+	r.Faults[0].OwnedCameras, r.Faults[0].End = map[string]bool{testCamera: true}, 30*time.Second
+	for index := range r.camera.Segments {
+		r.camera.Segments[index].ID = fmt.Sprint(1+min(index/8, 1)+index/30, "-", index)
+	}
+	result := evaluateBothWays(t, &r.Truth, &r.observations)
+	assert.False(t, slices.ContainsFunc(result.Phases, func(phase Phase) bool { return phase.Name == PhaseFailoverFrame }))
+}
