@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -84,7 +85,7 @@ func (c *Command) openSimulators(ctx context.Context, plan *scenario.Plan, direc
 		token = rand.Text()
 		for len(urls)*camerasPerLocalSimulator < len(plan.Cameras) && err == nil {
 			var url string
-			url, err = c.startSimulator(ctx, p, directory, token)
+			url, err = c.startSimulator(ctx, p, directory, token, chooseSimulatorThreads(plan))
 			urls = append(urls, url)
 		}
 	}
@@ -104,8 +105,22 @@ func (c *Command) openSimulators(ctx context.Context, plan *scenario.Plan, direc
 	return p, nil
 }
 
-func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, directory, token string) (controlURL string,
-	err error) {
+// chooseSimulatorThreads returns the GOMAXPROCS of each local simulator. With idle threads, waking them is half the cost
+// of low-bitrate cameras (journal/checker-cost.md).
+func chooseSimulatorThreads(plan *scenario.Plan) int {
+	const minThreadCount, mbpsPerThread = 2, 100
+	if len(plan.Cameras) <= camerasPerLocalSimulator { // A single simulator may need every CPU for a burst.
+		return runtime.GOMAXPROCS(0)
+	}
+	var totalMbps float64
+	for _, camera := range plan.Cameras[:camerasPerLocalSimulator] {
+		totalMbps += camera.BitrateMbps + camera.Class.SubBitrateMbps
+	}
+	return min(max(minThreadCount, 1+int(totalMbps/mbpsPerThread)), runtime.GOMAXPROCS(0))
+}
+
+func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, directory, token string,
+	threadCount int) (controlURL string, err error) {
 	name := fmt.Sprintf("simulator-%d", len(p.processes))
 	logFile, err := os.Create(filepath.Join(directory, logDirectoryName, name+".log"))
 	if err != nil {
@@ -123,7 +138,7 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 	}
 	process := exec.Command(cmp.Or(c.Executable, executable), "simulate", "--cameras=0", "--listen="+host+":0",
 		"--control-listen=127.0.0.1:0", "--ready-file="+readyPath, "--lateness-limit="+c.LatenessLimit.String())
-	process.Env = append(os.Environ(), "FAIRCAM_SIMULATOR_TOKEN="+token)
+	process.Env = append(os.Environ(), "FAIRCAM_SIMULATOR_TOKEN="+token, fmt.Sprint("GOMAXPROCS=", threadCount))
 	process.Stdout, process.Stderr = logFile, logFile
 	subprocess.BindToParent(process)
 	if err := process.Start(); err != nil {
