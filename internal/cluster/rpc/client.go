@@ -99,6 +99,7 @@ func (c *Client) getChannel(address string) (*grpc.ClientConn, error) {
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithStaticStreamWindowSize(streamWindowSize), grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithReadBufferSize(0), // The socket and TLS have buffers, and gRPC's is 32 KiB for each connection.
 		grpc.WithIdleTimeout(5*time.Minute),
 	)
 	if err != nil {

@@ -51,7 +51,7 @@ func NewServer(listener net.Listener, tlsConfig *tls.Config, partition *Partitio
 	}}
 	s.grpc = grpc.NewServer(
 		grpc.UnknownServiceHandler(s.dispatchCall), grpc.WaitForHandlers(true), grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.ForceServerCodec(cborCodec{}), grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.ForceServerCodec(cborCodec{}), grpc.MaxRecvMsgSize(MaxMessageSize), grpc.ReadBufferSize(0),
 		grpc.StaticStreamWindowSize(streamWindowSize), grpc.StaticConnWindowSize(connectionWindowSize),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
