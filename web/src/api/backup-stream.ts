@@ -2,6 +2,8 @@ import { EventParser, type ServerEvent } from './event-parser';
 import { GATEWAY_HEADER, SILENCE_TIMEOUT_MS } from './event-stream';
 import { buildUrl, fetchResponse } from './http';
 
+/** Of two gateways, a busy load balancer chooses the primary stream's in half of the attempts. */
+const ATTEMPT_COUNT = 4;
 export const FIRST_RETRY_DELAY_MS = 250;
 /** A console without a load balancer never reaches another gateway, so it ends up at this rate. */
 export const MAX_RETRY_DELAY_MS = 60_000;
@@ -43,7 +45,9 @@ export async function runBackupStream(getPrimaryGateway: () => string | null, on
   for (let delayMs = FIRST_RETRY_DELAY_MS; ;) {
     await new Promise((resolve) => setTimeout(resolve, delayMs));
     if (getPrimaryGateway() === null) continue;
-    const wasUseful = await readConnection(getPrimaryGateway, onEvent);
+    let wasUseful = false;
+    for (let attempt = 0; attempt < ATTEMPT_COUNT && !wasUseful; attempt++)
+      wasUseful = await readConnection(getPrimaryGateway, onEvent);
     delayMs = wasUseful ? FIRST_RETRY_DELAY_MS : Math.min(2 * delayMs, MAX_RETRY_DELAY_MS);
   }
 }
