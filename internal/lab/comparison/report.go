@@ -47,6 +47,8 @@ func printUsage(output io.Writer, r result) {
 	if r.isAnalyzed {
 		printCosts(output, "converged machines", r.sumMachineUsage(), r.cameraCount)
 	}
+	fmt.Fprintf(output, "        %-21s %6.3f cores, or %.0f µs per camera-second, not in the total\n", "kernel's receive work",
+		r.receiveCores, r.receiveCores*1e6/float64(r.cameraCount))
 	printLatency(output, "recording lag", "segments", r.latencies.recordingLags)
 	printLatency(output, "capture to alert", "alerts", r.latencies.alertDelays)
 }

@@ -52,8 +52,11 @@ type cpuSplit struct{ recorder, source []int }
 // result is one run of one variant.
 type result struct {
 	workload
-	variant            string
-	usageByRole        map[string]usage
+	variant     string
+	usageByRole map[string]usage
+	// receiveCores is the kernel's work for arriving camera packets. Loopback does it on the cameras' CPUs, and a network
+	// card on the recorder's.
+	receiveCores       float64
 	verifiedFrameCount int64
 	latencies          latencies
 	err                error
@@ -111,10 +114,16 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 	defer observer.stop()
 	concurrency.Sleep(ctx, c.WarmUp)
 	interval := clock.Interval{Start: source.Now()}
+	interruptsBefore, beforeErr := readSoftInterruptSeconds(cpus.source)
 	if measured.usageByRole, err = measureUsage(ctx, running.listProcesses(), c.Duration); err != nil {
 		return err
 	}
+	interruptsAfter, afterErr := readSoftInterruptSeconds(cpus.source)
+	if err := errors.Join(beforeErr, afterErr); err != nil {
+		return fmt.Errorf("read the time in software interrupts: %w", err)
+	}
 	interval.End = source.Now()
+	measured.receiveCores = (interruptsAfter - interruptsBefore) / interval.End.Sub(interval.Start).Seconds()
 	// Tracing and segment events cost CPU, so each takes half of the delay after the measurement.
 	addSystemCallRates(ctx, measured.usageByRole, running.listProcesses(), flushDelay/2)
 	observer.watchSegments()

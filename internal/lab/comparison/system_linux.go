@@ -55,3 +55,16 @@ func readMemory(processID int) (usage, error) {
 	totals, err := process.ProcSMapsRollup()
 	return usage{rssBytes: float64(totals.Rss), pssBytes: float64(totals.Pss)}, err
 }
+
+// readSoftInterruptSeconds returns the time that cpus have spent in software interrupts since the boot.
+func readSoftInterruptSeconds(cpus []int) (seconds float64, err error) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	statistics, err := fileSystem.Stat()
+	for _, cpu := range cpus {
+		seconds += statistics.CPU[int64(cpu)].SoftIRQ
+	}
+	return seconds, err
+}

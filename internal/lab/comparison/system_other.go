@@ -18,3 +18,5 @@ func countContextSwitches(int) (int64, error) { return 0, errUnsupported }
 func measureSystemCallRate(context.Context, []int, time.Duration) (float64, error) {
 	return 0, errUnsupported
 }
+
+func readSoftInterruptSeconds([]int) (float64, error) { return 0, errUnsupported }
