@@ -37,6 +37,26 @@ func WaitForRound() {
 	}
 }
 
+// FinishRound yields once, and with spare processors until no other work is runnable, including what that work starts.
+func FinishRound() {
+	deadline := time.Now().Add(MaxRoundDuration)
+	yieldUntilIdle(func() bool { return time.Now().Before(deadline) })
+}
+
+// yieldingCount is the number of goroutines in yieldUntilIdle, which do not wait for each other.
+var yieldingCount atomic.Int64
+
+func yieldUntilIdle(mayContinue func() bool) {
+	yieldingCount.Add(1)
+	defer yieldingCount.Add(-1)
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for runtime.Gosched(); HasSpareProcessors() && mayContinue(); runtime.Gosched() {
+		if metrics.Read(runnable); int64(runnable[0].Value.Uint64()) < yieldingCount.Load() {
+			return
+		}
+	}
+}
+
 var hasSpareProcessors atomic.Bool
 
 // HasSpareProcessors reports whether a Governor keeps the process on one thread although it may use more.
@@ -73,17 +93,13 @@ func (g *Governor) AddProcessors(count int) {
 func (g *Governor) Run(ctx context.Context) {
 	g.useAllProcessors()
 	defer g.useAllProcessors()
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	for tick.Sleep(ctx, checkPeriod) {
 		if isSerial := g.evaluateUsage(); !isSerial {
 			continue
 		}
 		// A timer's goroutine runs ahead of the run queue. Elapsed time also reveals a thread that the kernel starves.
 		overload := time.AfterFunc(MaxRoundDuration, g.useAllProcessors)
-		for isBusy := true; isBusy; isBusy = runnable[0].Value.Uint64() > 0 && runtime.GOMAXPROCS(0) == 1 {
-			runtime.Gosched()
-			metrics.Read(runnable)
-		}
+		yieldUntilIdle(func() bool { return true })
 		overload.Stop()
 	}
 }

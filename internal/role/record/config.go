@@ -19,7 +19,7 @@ type Config struct {
 	Disk           []string      `type:"path" placeholder:"DIR" help:"Directory for video. Repeat it for each disk. Default: volumes in --data-dir."`
 	DiskQuota      node.ByteSize `placeholder:"SIZE" help:"Space for video on all disks together. Default: 90% of each disk's available space."`
 	DiskBandwidth  node.ByteSize `placeholder:"SIZE" help:"Video per second that admission may assign to this node's disks. Keep it below 79% of their sustained write rate. Default: 50% of the measured rate."`
-	CommitInterval time.Duration `default:"50ms" help:"Time between two fsyncs of a busy disk, rounded down to ticks of 24 ms. A longer one saves CPU and seeks, and adds to recording lag."`
+	CommitInterval time.Duration `default:"50ms" help:"Time between two fsyncs of a busy disk, rounded down to ticks of 24 ms. A longer one saves CPU and seeks, and adds to recording lag. A lightly loaded node with a fast disk doubles the default."`
 	// BufferedIO is off because it costs more CPU per byte and gains nothing on local disks. Turn it on
 	// for a file system on which direct I/O is slow. See journal/direct-io.md.
 	BufferedIO  bool          `name:"buffered-io" help:"Write video through the page cache instead of with direct I/O."`

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
-	"github.com/faircam/faircam/internal/base/tick"
+	"github.com/faircam/faircam/internal/base/parallelism"
 )
 
 const (
@@ -143,7 +142,7 @@ func (w *writer) run() {
 		w.waitForBatch(nextCommit)
 		s.mutex.Lock()
 		writes, size := w.popWrites(w.getBatchLimit(), maxBatchSegments)
-		hasBacklog, isClosing := w.queue.Len() > 0, s.ctx.Err() != nil
+		hasBacklog, isClosing, lastCommitTime := w.queue.Len() > 0, s.ctx.Err() != nil, w.lastCommitTime
 		if len(writes) == 0 || !hasBacklog && w.lastCommitTime < behindCommitTime {
 			w.behindDuration = 0
 		}
@@ -153,7 +152,7 @@ func (w *writer) run() {
 		case len(writes) > 0:
 			nextCommit = time.Now()
 			if !hasBacklog {
-				nextCommit = nextCommit.Add(getCommitDelay(s.options.CommitInterval))
+				nextCommit = nextCommit.Add(getCommitDelay(s.options.CommitInterval, lastCommitTime, parallelism.HasSpareProcessors()))
 			}
 			w.commitWrites(writes, size)
 		case isClosing:
@@ -162,14 +161,6 @@ func (w *writer) run() {
 			w.waitForSignal(w.queuedSignal, nil)
 		}
 	}
-}
-
-// getCommitDelay returns the time until the last tick within interval, so that a commit needs no wakeup of its own.
-func getCommitDelay(interval time.Duration) time.Duration {
-	if interval < tick.Interval {
-		return interval
-	}
-	return tick.RoundUp(interval - tick.Interval)
 }
 
 // waitForBatch lets a batch grow until it is full or until nextCommit. With an empty queue it returns at once.
@@ -183,7 +174,7 @@ func (w *writer) waitForBatch(nextCommit time.Time) {
 	if delay := time.Until(nextCommit); delay > 0 {
 		w.waitForSignal(w.fullSignal, time.After(delay))
 	}
-	runtime.Gosched() // The other writes of this tick join the batch.
+	parallelism.FinishRound() // The other writes of this tick join the batch.
 }
 
 func (w *writer) waitForSignal(awaited signal, timeout <-chan time.Time) {
