@@ -76,7 +76,7 @@ func (s *supervisor) shedLoad(pipelines []*pipeline, report *cluster.CaptureRepo
 	report.CPUWait = s.shedder.monitor.GetMeanWait()
 	isBehind := isRecordingBehind(cameras, report.CPUWait, now)
 	s.importer.isLiveVideoLate.Store(isBehind)
-	headroom := s.shedder.governor.UpdateHeadroom(time.Now(), report.CPUWait, isBehind)
+	headroom := s.shedder.governor.UpdateHeadroom(time.Now(), report.CPUWait, isBehind || s.encoder.areSetupsStarved())
 	report.ShedFraction = 1 - headroom
 	s.dispatcher.SetCPUHeadroom(headroom)
 	s.sender.SetShortOfCPU(headroom <= maxRedundancyShedHeadroom)
