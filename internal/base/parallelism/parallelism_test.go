@@ -4,9 +4,11 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,4 +41,30 @@ func TestIdleProcessUsesOneProcessorAndABurstUsesAll(t *testing.T) {
 	}
 	burst.Wait()
 	require.Equal(t, limit, runtime.GOMAXPROCS(0))
+}
+
+func TestYieldersWaitForAChainOfWorkButNotForEachOther(t *testing.T) {
+	const stepCount = 1000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer hasSpareProcessors.Store(hasSpareProcessors.Swap(true))
+	var finishedCount atomic.Int32
+	var group sync.WaitGroup
+	steps := make(chan struct{})
+	group.Go(func() {
+		for range steps {
+			finishedCount.Add(1)
+		}
+	})
+	group.Go(func() {
+		for range stepCount {
+			steps <- struct{}{}
+		}
+		close(steps)
+	})
+	yieldUntilIdle(func() bool { return true })
+	assert.EqualValues(t, stepCount, finishedCount.Load())
+	for range 2 {
+		group.Go(func() { yieldUntilIdle(func() bool { return true }) })
+	}
+	group.Wait()
 }
