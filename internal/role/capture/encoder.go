@@ -22,6 +22,13 @@ const (
 	setupSmoothingCount = 8
 )
 
+// A camera's share grows with the age of its segments from catchUpAge on, up to maxCatchUpWeight times. With equal shares it
+// would stay as far behind as a takeover has left it, until every other camera had caught up.
+const (
+	catchUpAge       = time.Second
+	maxCatchUpWeight = 3
+)
+
 // The flows of encoder.classes.
 const (
 	encodeClass = "encode"
@@ -34,6 +41,8 @@ const (
 type encoder struct {
 	work      node.Work
 	slotCount int
+	// getBacklogAge, if set, returns for how long the oldest segment of a camera within its rate contract has waited.
+	getBacklogAge func(camera string) time.Duration
 	// classes has one item for each camera that has a dispatchable job in the item's queue.
 	classes     *fairqueue.Queue[*fairqueue.Queue[encoderJob]]
 	encodeQueue *fairqueue.Queue[encoderJob]
@@ -86,14 +95,17 @@ func (e *encoder) runJob(class fairqueue.Ticket[*fairqueue.Queue[encoderJob]]) {
 	e.mutex.Lock()
 	job, _ := queue.TryPop()
 	e.mutex.Unlock()
-	cost := job.Item()
+	cost, weight := job.Item(), 1.0
+	if queue == e.encodeQueue && e.getBacklogAge != nil {
+		weight = min(max(float64(e.getBacklogAge(job.Key))/float64(catchUpAge), 1), maxCatchUpWeight)
+	}
 
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if cost == 0 { // A deferred segment is charged when it returns. Twice would halve the rate of the cameras that are behind.
 		queue.Done(job, 0)
 	} else {
-		queue.Done(job, job.Cost)
+		queue.Done(job, int64(float64(job.Cost)/weight))
 	}
 	if queue.Stats(job.Key).QueuedItems > 0 {
 		e.classes.TryPush(class.Key, queue, 0)

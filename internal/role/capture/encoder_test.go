@@ -198,3 +198,24 @@ func TestSetupsAreStarvedOnlyByALongQueueWithoutCPU(t *testing.T) {
 		})
 	}
 }
+
+func TestCameraThatIsBehindGetsALargerShareOfTheEncoder(t *testing.T) {
+	const size, roundCount = 500_000, 20
+	e := newEncoder(1, fairqueue.DRR, &workload.Runner{})
+	ages := map[string]time.Duration{"timely": catchUpAge / 2, "behind": 2 * catchUpAge, "stuck": time.Hour}
+	e.getBacklogAge = func(camera string) time.Duration { return ages[camera] }
+	counts := map[string]int{}
+	for camera := range ages {
+		for range 10 * roundCount {
+			e.submitSegment(segment.Header{Camera: camera, Size: size}, size, func() time.Duration {
+				if counts["timely"] < roundCount {
+					counts[camera]++
+				}
+				return cluster.ComputeEncodeCost(size)
+			})
+		}
+	}
+	runQueuedJobs(e)
+	assert.InDelta(t, 2*roundCount, counts["behind"], 3)
+	assert.InDelta(t, maxCatchUpWeight*roundCount, counts["stuck"], 4)
+}

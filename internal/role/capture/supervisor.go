@@ -46,6 +46,7 @@ func newSupervisor(shared *services, recovered map[string]*backlog) *supervisor 
 		services: shared, writers: &writerMonitor{services: shared},
 		backlogs: recovered, finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
 	}
+	shared.encoder.getBacklogAge = s.getBacklogAge
 	s.report.Store(&cluster.NodeReport{
 		Capture: &cluster.CaptureReport{StartedAt: shared.env.Clock.GetStartTime()},
 	})
@@ -176,6 +177,17 @@ func (s *supervisor) getPipeline(id string) *pipeline {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.pipelines[id]
+}
+
+func (s *supervisor) getBacklogAge(id string) time.Duration {
+	running := s.getPipeline(id)
+	if running == nil {
+		return 0
+	}
+	if _, isOverRate := running.intake.contract.getState(); isOverRate {
+		return 0
+	}
+	return running.local.getRecordNodeWait(s.env.Clock.Now())
 }
 
 func (s *supervisor) listPipelines() []*pipeline {
