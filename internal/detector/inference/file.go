@@ -47,6 +47,8 @@ type fileDetector struct {
 	config Config
 	format detector.PictureFormat
 	slots  chan struct{}
+	// reserved has each idle companion of normal priority, or nil for one that is not running.
+	reserved chan *companion.Process
 
 	mutex sync.Mutex
 	idle  []*companion.Process // the most recently used one is last, and has warm caches
@@ -54,6 +56,10 @@ type fileDetector struct {
 
 func newFileDetector(ctx context.Context, config Config, workerCount int) (*fileDetector, error) {
 	d := &fileDetector{ctx: ctx, config: config, slots: make(chan struct{}, workerCount)}
+	d.reserved = make(chan *companion.Process, detector.CountReservedWorkers(workerCount))
+	for range cap(d.reserved) {
+		d.reserved <- nil
+	}
 	context.AfterFunc(ctx, d.closeProcesses)
 	probe := detector.NewPicture(image.Pt(detector.PictureLength, detector.PictureLength*9/16))
 	var cpuTimes [probeCount]time.Duration
@@ -99,41 +105,58 @@ func (d *fileDetector) detectPicture(ctx context.Context, input detector.Input) 
 	case <-ctx.Done():
 		return reply, ctx.Err()
 	}
-	process, err := d.takeProcess()
+	process, isReserved, err := d.takeProcess()
+	if err == nil {
+		_, err = process.Call(Request{d.config.Layout, input.Zones, input.Options, input.IsMosaic}, input.Data, &reply)
+	}
 	if err != nil {
-		return reply, err
+		process = nil
 	}
-	if _, err := process.Call(Request{d.config.Layout, input.Zones, input.Options, input.IsMosaic}, input.Data, &reply); err != nil {
-		return reply, err
+	d.returnProcess(process, isReserved)
+	if err == nil && reply.Error != "" {
+		err = errors.New(reply.Error)
 	}
+	return reply, err
+}
+
+// returnProcess undoes takeProcess. process is nil if it has failed.
+func (d *fileDetector) returnProcess(process *companion.Process, isReserved bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.idle = append(d.idle, process)
-	if reply.Error != "" {
-		return reply, errors.New(reply.Error)
+	if isReserved {
+		d.reserved <- process
+	} else if process != nil {
+		d.idle = append(d.idle, process)
 	}
-	return reply, nil
 }
 
 // closeProcesses waits for the idle companions, which the end of d.ctx has killed.
 func (d *fileDetector) closeProcesses() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	for len(d.reserved) > 0 {
+		if process := <-d.reserved; process != nil {
+			process.Close()
+		}
+	}
 	for _, process := range d.idle {
 		process.Close()
 	}
 	d.idle = nil
 }
 
-// takeProcess returns an idle companion, or starts one.
-func (d *fileDetector) takeProcess() (*companion.Process, error) {
+// takeProcess returns an idle companion, or starts one. It prefers a reserved one.
+func (d *fileDetector) takeProcess() (process *companion.Process, isReserved bool, err error) {
+	ctx := d.ctx
 	d.mutex.Lock()
-	if last := len(d.idle) - 1; last >= 0 {
-		defer d.mutex.Unlock()
-		process := d.idle[last]
-		d.idle = d.idle[:last]
-		return process, nil
+	if isReserved = len(d.reserved) > 0; isReserved {
+		process, ctx = <-d.reserved, companion.WithNice(ctx, 0)
+	} else if last := len(d.idle) - 1; last >= 0 {
+		process, d.idle = d.idle[last], d.idle[:last]
 	}
 	d.mutex.Unlock()
-	return companion.Start(d.ctx, Command, d.config.ModelFile, d.config.RuntimeLibrary)
+	if process == nil {
+		process, err = companion.Start(ctx, Command, d.config.ModelFile, d.config.RuntimeLibrary)
+	}
+	return process, isReserved, err
 }

@@ -37,7 +37,7 @@ const (
 type Config struct {
 	Workers        int     `help:"Batches that a detect node analyzes at once. Default: one per core."`
 	DetectFPS      float64 `name:"detect-fps" help:"Frames per second that admission counts for this detect node. Default: measured for a model file; otherwise 400 per worker at the reference cost, and 8,000 without calibrated work."`
-	DetectNice     int     `default:"7" help:"Increment of the nice value of a detect node's threads, 0 to 19, so that recording wins on a shared machine."`
+	DetectNice     int     `default:"7" help:"Nice value, 0 to 19, of a detect node's workers, so that recording wins on a shared machine. A fifth of them keep their priority."`
 	DetectorConfig `embed:""`
 }
 

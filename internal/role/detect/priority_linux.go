@@ -10,37 +10,6 @@ import (
 
 const autogroupPath = "/proc/self/autogroup"
 
-// lowerPriority adds increment to the nice value of every thread. On Linux the value belongs to a
-// thread and new threads inherit it, so it repeats until a pass changes nothing.
-func lowerPriority(increment int) error {
-	inherited, err := getNice(0)
-	if err != nil {
-		return err
-	}
-	nice := min(inherited+increment, maxNice)
-	for changed := true; changed; {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		changed = false
-		for _, thread := range threads {
-			threadID, err := strconv.Atoi(thread.Name())
-			if err != nil {
-				return err
-			}
-			current, err := getNice(threadID)
-			if err == nil && current < nice {
-				changed, err = true, unix.Setpriority(unix.PRIO_PROCESS, threadID, nice)
-			}
-			if err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
-		}
-	}
-	return lowerSessionPriority(increment)
-}
-
 // lowerThreadPriority adds increment to the nice value of the calling thread, which needs no privilege.
 func lowerThreadPriority(increment int) {
 	inherited, _ := getNice(0)

@@ -1,38 +1,44 @@
 package detect
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
+
+	"github.com/faircam/faircam/internal/detector"
 )
 
-func TestLowerPriorityAppliesToEveryThread(t *testing.T) {
-	const childVariable = "FAIRCAM_TEST_PRIORITY_CHILD"
-	if os.Getenv(childVariable) == "" { // the change cannot be undone, so it runs in a child process
-		command := exec.Command(os.Args[0], "-test.run="+t.Name())
-		command.Env = append(os.Environ(), childVariable+"=1")
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, string(output))
-		return
-	}
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
+// niceDetector reports the nice value of each batch's thread, and blocks until release is closed.
+type niceDetector struct {
+	values  chan int
+	release chan struct{}
+}
+
+func (d niceDetector) Detect(context.Context, []detector.Input) []detector.Result {
+	nice, _ := getNice(0)
+	d.values <- nice
+	<-d.release
+	return nil
+}
+
+func TestOnlyTheReservedWorkerKeepsItsPriority(t *testing.T) {
+	const workerCount, increment = 5, 3
+	inherited, err := getNice(0)
 	require.NoError(t, err)
-	expectedNice := min(20-priority+3, maxNice)
-	require.NoError(t, lowerPriority(3))
-	threads, err := os.ReadDir("/proc/self/task")
-	require.NoError(t, err)
-	require.Greater(t, len(threads), 1)
-	for _, thread := range threads {
-		threadID, err := strconv.Atoi(thread.Name())
-		require.NoError(t, err)
-		priority, err := unix.Getpriority(unix.PRIO_PROCESS, threadID)
-		require.NoError(t, err)
-		require.Equal(t, expectedNice, 20-priority)
+	inner := niceDetector{make(chan int), make(chan struct{})}
+	lowered := startLowPriorityDetector(t.Context(), inner, workerCount, increment)
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	defer close(inner.release)
+	for _, expected := range [workerCount]int{0, increment, increment, increment, increment} {
+		batches.Go(func() { lowered.Detect(t.Context(), nil) })
+		require.Equal(t, min(inherited+expected, maxNice), <-inner.values)
 	}
 }
 
@@ -44,7 +50,7 @@ func TestLowerPriorityAppliesOnlyToTheNodesOwnAutogroup(t *testing.T) {
 	}
 	require.NoError(t, err)
 	if os.Getenv(childVariable) != "" {
-		require.NoError(t, lowerPriority(3))
+		require.NoError(t, lowerSessionPriority(3))
 		after, err := os.ReadFile(autogroupPath)
 		require.NoError(t, err)
 		if os.Getenv(childVariable) == "true" {
