@@ -50,7 +50,7 @@ for a slow model. The fill time had no effect there. A batch for a sender that i
 **None of those kept 5 s.** Recording and the floor need about 0.55 cores there, so the backlog of the first 2 s drains slowly. The whole scenario passed once at 0.55 on other CPUs, with 3.5 s.
 At 0.65 cores it passed with 3.4 s; the older program was not run there. The scenario had 0.65 for a while, and is back at 0.55, because a failure is no reason to lighten it.
 
-**The floor is not guaranteed.** Detection has a lower priority, so a capture process that saturates its machine starves it. With 270 cameras in `halls.yaml`, frames were up to 4.5 s old during the failover,
+**The floor was not guaranteed then.** Detection had a lower priority, so a capture process that saturates its machine starves it. With 270 cameras in `halls.yaml`, frames were up to 4.5 s old during the failover,
 before and after these changes.
 
 ## Shedding two seconds sooner
@@ -60,3 +60,31 @@ started trials and moved cameras between equally short machines, and the worst c
 
 The storage wait cannot have a lower threshold, because a slow disk raises it too. A segment's wait for its encoder slot has no such cause. So 250 ms of that, with a wait for a CPU above 5 ms, now
 counts as being behind, and sampling falls within 0.4 s. The scenario cut to 34 s, one run each: worst lag 5.3 s before and 2.8 s after, and 2.4 s with only a third of the machines short. No camera moved.
+
+## The floor under saturation
+
+In `halls.yaml` with 270 cameras, a survivor has 72 cameras on one core. Recording needs 0.8 of it and the floor 0.2, so the machine is full before the 22 session setups. Five workers at nice 7
+got 0.03 to 0.16 cores, and a batch took up to 1.7 s.
+
+| option | verdict |
+| --- | --- |
+| A lower nice value | Tried in [the reconnect storm](reconnect-storm.md): at 2, recording hardly wins over optional samples. |
+| Raise the priority for guaranteed frames | An unprivileged process cannot undo a nice value, and a model runs in other processes. |
+| **A fifth of the workers are never niced, and take work first** | Chosen. The floor is a fifth of the full rate, so no frame needs a label. The node's network threads keep their priority too. |
+
+That alone made recording much worse, and the trace showed why. The median wait fell to 1 s while one camera's rose to 9.7 s: on a full encoder every camera gets the rate at which it produces, so one that is behind stays
+behind, and one that passes through the spool loses more. A camera's share now grows with its backlog's age, from 1 s on and up to threefold. A camera above its contract gets no such weight.
+
+The scenario cut to 32 s; each figure is one run on 16 CPUs of a busy host:
+
+| | cameras | worst lag, s | worst frame age, s | late or missed alerts |
+| --- | --- | --- | --- | --- |
+| Neither | 270 | 5.4 | 4.3 | 3 |
+| Reserved workers | 270 | 11.8, 12.8 | 3.8, 3.2 | 3, 0 |
+| The weight | 270 | 6.0 | 4.1 | 4 |
+| Both | 270 | 7.2 | 2.98 | 0 |
+| The weight | 245 | 3.6 | 3.8 | 2 |
+| Both | 245 | 4.7 | 2.5 | 0 |
+
+**270 cameras still fail.** What stands in the way is CPU: there is none for the setups' 1.1 core-seconds, so one of the two promises must give. Late video is only late, whereas a missed alert is lost, so I kept the floor.
+A detect node in a session of its own still has that session niced as a whole.
