@@ -33,6 +33,4 @@ Forty simulated cameras on 40 addresses in a network namespace, one run on a loa
 | From the start until all are recording | 5.7 |
 | A /24 with 40 devices of 40 sensors | 2.2, which is the connection timeout |
 
-## Not built
-
-Profile G. [PTZ and the substream's settings](ptz.md) came later.
+[PTZ, the substream's settings](ptz.md) and [SD cards](sd-cards.md) have entries of their own.

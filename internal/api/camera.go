@@ -29,6 +29,7 @@ type CameraSpec struct {
 	ONVIFSensor    int    `json:"onvif_sensor,omitempty" minimum:"0" maximum:"256" doc:"The number of the device's video source, from 1. Default 1."`
 	MaxSessions    int    `json:"max_sessions,omitempty" minimum:"0" maximum:"10000" doc:"How many RTSP sessions the device serves, for both streams of all its channels. Default: unknown."`
 	PTZPreset      string `json:"ptz_preset,omitempty" maxLength:"200" doc:"The name of the PTZ preset to which the zones belong. The camera returns to it, and raises no alerts elsewhere. Needs onvif_url."`
+	SDCard         bool   `json:"sd_card,omitempty" doc:"Fill gaps from the device's own recording of the main stream. Needs onvif_url."`
 }
 
 // Zone is a polygon of [x, y] points in 0..1.

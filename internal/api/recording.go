@@ -25,6 +25,7 @@ type Segment struct {
 	// TimeErrorMillis is segment.AssumedTimeError for a segment that has no stored time error.
 	TimeErrorMillis int64 `json:"time_error_ms" doc:"Each frame was captured at its stored time, or up to this many milliseconds earlier."`
 	Unverified      bool  `json:"unverified,omitempty" doc:"True if frames that these refer to may be missing, so that the pictures may be damaged."`
+	FromSDCard      bool  `json:"from_sd_card,omitempty" doc:"True if the video was fetched from the camera's SD card after a gap."`
 	// AcknowledgedAt is set in segment events only.
 	AcknowledgedAt *time.Time `json:"acknowledged_at,omitempty"`
 }

@@ -84,6 +84,9 @@ func (c *cameraShowCommand) Run(ctx context.Context, s *Session) error {
 	if camera.ONVIFURL != "" {
 		rows = append(rows, []any{"ONVIF", fmt.Sprintf("%s, sensor %d", camera.ONVIFURL, max(camera.ONVIFSensor, 1))})
 	}
+	if camera.SDCard {
+		rows = append(rows, []any{"SD card", "fills gaps"})
+	}
 	if camera.PTZPreset != "" {
 		rows = append(rows, []any{"PTZ preset", camera.PTZPreset})
 	}

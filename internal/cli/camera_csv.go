@@ -70,7 +70,7 @@ func (c *cameraImportCommand) Run(ctx context.Context, s *Session) error {
 		isAdmitted[existing[index].ID] = existing[index].State != "removed"
 		if existing[index].State == "removed" { // Only a row with a main_url or an onvif_url admits it again.
 			existing[index].MainURL, existing[index].ONVIFURL, existing[index].ONVIFSensor = "", "", 0
-			existing[index].PTZPreset = ""
+			existing[index].PTZPreset, existing[index].SDCard = "", false
 		}
 	}
 	entries, cellErrors := table.BuildEntries(existing)

@@ -36,6 +36,7 @@ type cameraAddCommand struct {
 	IntraRefresh   *bool   `negatable:"" help:"The camera uses intra refresh without recovery points, and so sends no keyframes."`
 	MaxSessions    *int    `placeholder:"COUNT" help:"How many RTSP sessions the device serves, for all of its channels. 0 is unknown."`
 	PTZPreset      *string `name:"ptz-preset" placeholder:"NAME" help:"The PTZ preset to which the zones belong, and to which the camera returns."`
+	SDCard         *bool   `name:"sd-card" negatable:"" help:"Fill gaps from the ONVIF device's own recording of the main stream."`
 }
 
 func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
@@ -66,7 +67,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	}
 	setIfGiven(&spec.ONVIFURL, c.ONVIF)
 	if c.ONVIF != nil && spec.ONVIFURL == "" {
-		spec.ONVIFSensor, spec.PTZPreset = 0, ""
+		spec.ONVIFSensor, spec.PTZPreset, spec.SDCard = 0, "", false
 	} else if (c.ONVIF != nil || c.Sensor != nil) && c.MainURL == nil && spec.ONVIFURL != "" {
 		spec.MainURL, spec.SubURL = "", ""
 	}
@@ -81,6 +82,7 @@ func (c *cameraAddCommand) Run(ctx context.Context, s *Session) error {
 	spec.Confirm = c.Confirm
 	setIfGiven(&spec.MaxSessions, c.MaxSessions)
 	setIfGiven(&spec.PTZPreset, c.PTZPreset)
+	setIfGiven(&spec.SDCard, c.SDCard)
 	setIfGiven(&spec.Priority, c.Priority)
 	setIfGiven(&spec.Detector, c.Detector)
 	setIfGiven(&spec.TLSFingerprint, c.TLSFingerprint)

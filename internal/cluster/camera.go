@@ -91,6 +91,8 @@ type CameraSpec struct {
 	MaxSessions int `cbor:"MaxSessions,omitempty" since:"3" api:"max_sessions"`
 	// PTZPreset names the position to which Zones belong, and to which the camera returns.
 	PTZPreset string `cbor:"PTZPreset,omitempty" since:"3" api:"ptz_preset"`
+	// HasSDCard declares that the device records the main stream itself, and replays it by ONVIF.
+	HasSDCard bool `cbor:"HasSDCard,omitempty" since:"3" api:"sd_card"`
 }
 
 // Camera is the durable control state of an admitted camera. Values from a view are read-only.

@@ -74,6 +74,7 @@ var columns = []column{
 	newNumberColumn("onvif_sensor", 0, 256, func(c *fields) *int { return &c.ONVIFSensor }),
 	newNumberColumn("max_sessions", 0, 10_000, func(c *fields) *int { return &c.MaxSessions }),
 	newTextColumn("ptz_preset", func(c *fields) *string { return &c.PTZPreset }),
+	{name: "sd_card", parse: parseSDCard, format: func(c *fields) string { return map[bool]string{true: "true"}[c.SDCard] }},
 }
 
 var (
@@ -156,18 +157,28 @@ func parseNumber(text string, minimum, maximum float64, isUsuallyWhole bool) (fl
 	return value, nil
 }
 
-func parseIntraRefresh(camera *fields, text string) error {
+// parseBoolean returns nil for empty text.
+func parseBoolean(text string) (*bool, error) {
 	switch strings.ToLower(text) {
 	case "":
-		camera.IntraRefresh = nil
+		return nil, nil
 	case "true", "yes", "1":
-		camera.IntraRefresh = new(true)
+		return new(true), nil
 	case "false", "no", "0":
-		camera.IntraRefresh = new(false)
-	default:
-		return errors.New("use true or false, or leave it empty for the default")
+		return new(false), nil
 	}
-	return nil
+	return nil, errors.New("use true or false, or leave it empty for the default")
+}
+
+func parseIntraRefresh(camera *fields, text string) (err error) {
+	camera.IntraRefresh, err = parseBoolean(text)
+	return err
+}
+
+func parseSDCard(camera *fields, text string) error {
+	hasCard, err := parseBoolean(text)
+	camera.SDCard = hasCard != nil && *hasCard
+	return err
 }
 
 // parsePassword keeps the stored password for an empty cell.

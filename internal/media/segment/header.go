@@ -30,6 +30,7 @@ const (
 	fixedHeaderSize = 55
 	flagEncrypted   = 1
 	flagUnverified  = 2 // since cluster.FormatVersion3
+	flagFromCard    = 4 // likewise
 )
 
 // ErrCorrupt is wrapped by every error about invalid segment bytes.
@@ -60,6 +61,8 @@ type Header struct {
 	Encrypted bool `cbor:"Encrypted"`
 	// IsUnverified is true if the frames have media.Frame.IsUnverified, so that their pictures may be damaged.
 	IsUnverified bool `cbor:"IsUnverified,omitempty"`
+	// IsFromCard is true if the frames were read from the camera's SD card, and not received live.
+	IsFromCard bool `cbor:"IsFromCard,omitempty"`
 	// TimeErrorMillis bounds how much earlier than its stored time each frame was captured. It is zero in a
 	// stored header of version 1.
 	TimeErrorMillis uint32 `cbor:"TimeErrorMillis,omitempty"`
@@ -99,6 +102,9 @@ func AppendHeader(output []byte, h Header) []byte {
 	if h.IsUnverified {
 		flags |= flagUnverified
 	}
+	if h.IsFromCard {
+		flags |= flagFromCard
+	}
 	version := byte(versionWithoutTimeError)
 	if h.TimeErrorMillis != 0 {
 		version = versionWithTimeError
@@ -124,13 +130,14 @@ func ParseHeader(data []byte) (Header, []byte, error) {
 	if len(data) < fixedHeaderSize || len(data) < fixedHeaderSize+int(data[2]) {
 		return Header{}, nil, fmt.Errorf("%w: header is truncated at %d bytes", ErrCorrupt, len(data))
 	}
-	if data[0] != versionWithoutTimeError && data[0] != versionWithTimeError || data[1]&^(flagEncrypted|flagUnverified) != 0 {
+	if data[0] != versionWithoutTimeError && data[0] != versionWithTimeError || data[1]&^(flagEncrypted|flagUnverified|flagFromCard) != 0 {
 		return Header{}, nil, fmt.Errorf("%w: unsupported header version %d with flags %#x", ErrCorrupt, data[0], data[1])
 	}
 	size := fixedHeaderSize + int(data[2])
 	header := Header{
 		Encrypted:     data[1]&flagEncrypted != 0,
 		IsUnverified:  data[1]&flagUnverified != 0,
+		IsFromCard:    data[1]&flagFromCard != 0,
 		Epoch:         binary.BigEndian.Uint32(data[3:]),
 		Sequence:      binary.BigEndian.Uint64(data[7:]),
 		Start:         clock.Time(binary.BigEndian.Uint64(data[15:])),

@@ -99,6 +99,7 @@ type services struct {
 	pauses     pauseDetector
 	peers      peerComparison
 	devices    device.Registry
+	replays    replaySlots
 	gate       tickGate
 	budget     memoryBudget
 	counters   *counters

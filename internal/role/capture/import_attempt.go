@@ -219,17 +219,8 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 		for pausedAt := time.Now(); isBulk && a.isLiveVideoLate.Load() && time.Since(pausedAt) < maxBulkPause; {
 			time.Sleep(tickInterval)
 		}
-		entry, offset := a.run.segments[position], a.run.offsets[position]
-		part := storedPart{
-			Interval: clock.Interval{Start: fill.times.MapTime(entry.Start), End: fill.times.MapTime(entry.End)},
-			from:     max(fill.From-offset, 0), to: min(fill.To-offset, len(entry.frames)),
-		}
-		if position == first {
-			part.Start = fill.times.Target.Start
-		}
-		if position == last {
-			part.End = fill.times.Target.End
-		}
+		entry := a.run.segments[position]
+		part := selectPart(entry, a.run.offsets[position], fill.Placement, fill.times)
 		if err := epoch.WaitForCredit(ctx); err != nil {
 			return err
 		}
@@ -244,6 +235,21 @@ func (a *importAttempt) appendFill(ctx context.Context, epoch *videolog.ImportEp
 		}
 	}
 	return epoch.Flush(ctx)
+}
+
+// selectPart returns the frames of entry that are in placement, which may be none. offset is that of entry in its run.
+func selectPart(entry *backlogSegment, offset int, placement join.Placement, times join.TimeMap) storedPart {
+	part := storedPart{
+		Interval: clock.Interval{Start: times.MapTime(entry.Start), End: times.MapTime(entry.End)},
+		from:     max(placement.From-offset, 0), to: min(placement.To-offset, len(entry.frames)),
+	}
+	if offset <= placement.From {
+		part.Start = times.Target.Start
+	}
+	if offset+len(entry.frames) >= placement.To {
+		part.End = times.Target.End
+	}
+	return part
 }
 
 // settleRun settles the offered segments that the log has passed, when no gap can take any of their frames.

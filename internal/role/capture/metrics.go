@@ -13,7 +13,7 @@ import (
 )
 
 type counters struct {
-	ingestBytes, sessions                                        atomic.Uint64
+	ingestBytes, sessions, cardSegments                          atomic.Uint64
 	gaps, gapSeconds                                             *prometheus.CounterVec
 	provedJoins, unprovedJoins, importedSegments, unplacedFrames atomic.Uint64
 	recordingLag                                                 prometheus.Histogram
@@ -66,6 +66,7 @@ func (s *supervisor) registerMetrics() {
 	addCounter("proved_joins_total", "Times that video was proved to continue the log.", &s.counters.provedJoins)
 	addCounter("unproved_joins_total", "Times that video was appended after a gap.", &s.counters.unprovedJoins)
 	addCounter("imported_segments_total", "Segments stored in gaps of a log.", &s.counters.importedSegments)
+	addCounter("sd_card_segments_total", "Segments fetched from cameras' SD cards.", &s.counters.cardSegments)
 	addCounter("unplaced_frames_total",
 		"Received frames that were left in a listed gap because their position in the log could not be proved.",
 		&s.counters.unplacedFrames)

@@ -20,7 +20,7 @@ func discoverDevices(ctx context.Context, _ rpc.Empty) ([]captureapi.Device, err
 }
 
 func openPTZDevice(ctx context.Context, spec *cluster.CameraSpec) (ptz.Device, error) {
-	return onvif.OpenSensor(ctx, spec)
+	return onvif.OpenSensor(ctx, spec, nil)
 }
 
 // findDeviceOwner fails until this node's view agrees with the gateway's.

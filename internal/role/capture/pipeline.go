@@ -35,6 +35,7 @@ type pipeline struct {
 	main      *mainStream
 	sub       *substream
 	ownership *ownership
+	card      *cardFiller
 }
 
 func newPipeline(shared *services, camera cluster.Camera, b *backlog) *pipeline {
@@ -73,6 +74,9 @@ func newPipeline(shared *services, camera cluster.Camera, b *backlog) *pipeline 
 	p.ownership = &ownership{
 		services: shared, assignment: p.assignment, local: p.local, follower: p.follower, reception: p.reception,
 		substream: subReception, observer: p.observer, backlog: b,
+	}
+	p.card = &cardFiller{
+		services: shared, assignment: p.assignment, reception: p.reception, local: p.local, backlog: b, contract: &p.intake.contract,
 	}
 	p.update(camera)
 	return p

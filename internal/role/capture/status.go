@@ -145,6 +145,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		spec.MaxSessions <= countOwnerSessions(spec) {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("max_sessions is %d, so its standby has no video", spec.MaxSessions))
 	}
+	status.Warnings = append(status.Warnings, p.card.listWarnings()...)
 	var returnError error
 	if status.IsAwayFromPreset, returnError = p.steering.GetStatus(); returnError != nil {
 		status.Warnings = append(status.Warnings, fmt.Sprint("the camera could not be sent to its ptz_preset: ", returnError))

@@ -59,10 +59,11 @@ func (t *streamTask) setSource(ctx context.Context, source streamSource) {
 // superviseStreams keeps the sessions and the analysis lane in line with the camera's spec.
 func (p *pipeline) superviseStreams(ctx context.Context) {
 	main, sub := streamTask{run: p.main.run}, streamTask{run: p.sub.run}
-	verifier := streamTask{run: p.dialer.verifyCredentials}
+	verifier, card := streamTask{run: p.dialer.verifyCredentials}, streamTask{run: p.card.run}
 	defer verifier.setSource(ctx, streamSource{})
 	defer main.setSource(ctx, streamSource{})
 	defer sub.setSource(ctx, streamSource{})
+	defer card.setSource(ctx, streamSource{})
 	for {
 		select {
 		case <-ctx.Done():
@@ -79,6 +80,11 @@ func (p *pipeline) superviseStreams(ctx context.Context) {
 		p.intake.sourceStart.store(camera.GetSourceStart())
 		main.setSource(ctx, source)
 		verifier.setSource(ctx, streamSource{source.url, source.tlsFingerprint, p.dialer.getConfiguredCredentials()})
+		if camera.Spec.HasSDCard && p.assignment.isOwner() {
+			card.setSource(ctx, streamSource{camera.Spec.ONVIFURL, source.tlsFingerprint, p.dialer.getConfiguredCredentials()})
+		} else {
+			card.setSource(ctx, streamSource{})
+		}
 		source.url = camera.Spec.SubURL
 		if source.url == "" {
 			source = streamSource{}

@@ -74,6 +74,6 @@ func convertSegment(header segment.Header, machines []string) api.Segment {
 	return api.Segment{
 		ID: segment.FormatID(header.Epoch, header.Sequence), Camera: header.Camera,
 		Start: header.Start.Std(), End: header.End.Std(), Size: int64(header.Size), CRC32C: header.CRC32C, Machines: machines,
-		TimeErrorMillis: header.GetTimeError().Milliseconds(), Unverified: header.IsUnverified,
+		TimeErrorMillis: header.GetTimeError().Milliseconds(), Unverified: header.IsUnverified, FromSDCard: header.IsFromCard,
 	}
 }

@@ -112,6 +112,8 @@ type Behavior struct {
 	ONVIFMedia1 bool `json:"onvif_media1,omitzero" yaml:"onvif_media1"`
 	// ONVIFUsernameToken requires a WS-Security token from within 5 s of the camera's clock, in place of Authentication.
 	ONVIFUsernameToken bool `json:"onvif_username_token,omitzero" yaml:"onvif_username_token"`
+	// SDCard records the main stream, and replays it by ONVIF.
+	SDCard bool `json:"sd_card,omitzero" yaml:"sd_card"`
 	// PTZ adds the PTZ service. The position does not change the picture.
 	PTZ bool `json:"ptz,omitzero" yaml:"ptz"`
 	// TLS serves the camera over RTSPS only, with the self-signed certificate in Status.

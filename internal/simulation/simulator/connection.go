@@ -55,6 +55,7 @@ type connection struct {
 
 	// These are set by the first request that names a stream.
 	stream        *videoStream
+	streamName    Stream // in the URL
 	behavior      *Behavior
 	hangMethod    base.Method
 	authenticator authenticator
@@ -89,7 +90,7 @@ func (s *Simulator) serveConnection(socket net.Conn) {
 	}
 	s.goroutines.Go(func() { c.readRequests(reader) })
 	releaseStream := sync.OnceFunc(func() {
-		if c.session != nil && c.session.isPlaying {
+		if c.session != nil && c.session.isPlaying && c.streamName != cardStream {
 			c.stream.isReserved.Store(false)
 		}
 	})
@@ -99,6 +100,10 @@ func (s *Simulator) serveConnection(socket net.Conn) {
 		if err != nil || request == nil || c.handleRequest(request) != nil {
 			return
 		}
+	}
+	if c.streamName == cardStream {
+		_ = c.session.runReplay()
+		return
 	}
 	err = c.session.run()
 	releaseStream()

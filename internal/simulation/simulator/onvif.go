@@ -29,10 +29,10 @@ type soapRequest struct {
 	Token struct{ Username, Password, Nonce, Created string } `xml:"Header>Security>UsernameToken"`
 	Body  struct {
 		Operation struct {
-			XMLName                          xml.Name
-			Type                             []string
-			ProfileToken, ConfigurationToken string
-			Configuration                    encoderArguments
+			XMLName                                          xml.Name
+			Type                                             []string
+			ProfileToken, ConfigurationToken, RecordingToken string
+			Configuration                                    encoderArguments
 			ptzArguments
 		} `xml:",any"`
 	}
@@ -54,13 +54,14 @@ type onvifDevice struct {
 	now      time.Time
 }
 
-func (s *Simulator) startONVIF() error {
-	if s.options.ONVIFAddress == "" {
+func (s *Simulator) startONVIF() (err error) {
+	listener := s.options.ONVIFListener
+	if listener == nil && s.options.ONVIFAddress == "" {
 		return nil
-	}
-	listener, err := net.Listen("tcp", s.options.ONVIFAddress)
-	if err != nil {
-		return fmt.Errorf("open the simulator's ONVIF address: %w", err)
+	} else if listener == nil {
+		if listener, err = net.Listen("tcp", s.options.ONVIFAddress); err != nil {
+			return fmt.Errorf("open the simulator's ONVIF address: %w", err)
+		}
 	}
 	s.onvifAddress = listener.Addr().String()
 	server := &http.Server{Handler: &onvifServer{Simulator: s, authenticators: map[string]*authenticator{}}, ReadTimeout: clientTimeout}
@@ -150,6 +151,7 @@ func (d *onvifDevice) buildResponse(call *soapRequest) (content string, isSuppor
 	case isDevice && name == "GetServices" && !d.behavior.ONVIFMedia1:
 		for _, service := range [][2]string{
 			{deviceNamespace, "device_service"}, {media1Namespace, "media"}, {media2Namespace, "media2"}, {ptzNamespace, "ptz"},
+			{recordingNamespace, "recording"}, {replayNamespace, "replay"},
 		} {
 			content += fmt.Sprintf("<m:Service><m:Namespace>%s</m:Namespace><m:XAddr>%s</m:XAddr><m:Version><tt:Major>21</tt:Major>"+
 				"<tt:Minor>12</tt:Minor></m:Version></m:Service>", service[0], d.baseURL+service[1])
@@ -170,6 +172,10 @@ func (d *onvifDevice) buildResponse(call *soapRequest) (content string, isSuppor
 		return formatEncoder(element, operation.ConfigurationToken, d.findStream(operation.ConfigurationToken).config, isMedia2), true
 	case isMedia && name == "SetVideoEncoderConfiguration":
 		return "", d.setEncoder(&operation.Configuration)
+	case operation.XMLName.Space == recordingNamespace && name == "GetRecordings":
+		return d.buildRecordings(), true
+	case operation.XMLName.Space == replayNamespace && name == "GetReplayUri":
+		return d.buildReplayURI(operation.RecordingToken)
 	case operation.XMLName.Space == ptzNamespace:
 		if stream := d.findStream(operation.ProfileToken); stream != nil && stream.camera.config.Behavior.PTZ {
 			return stream.camera.head.runOperation(name, &operation.ptzArguments)

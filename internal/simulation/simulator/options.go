@@ -38,6 +38,8 @@ type Options struct {
 	// ONVIFAddress, unless empty, serves each camera as a device at /ID/onvif/device_service, and all of them as the sensors
 	// of one device at /onvif/device_service, which behaves like the first camera.
 	ONVIFAddress string
+	// ONVIFListener, if set, is served instead of ONVIFAddress.
+	ONVIFListener net.Listener
 	// ControlToken is the API's bearer token. It is required unless ControlAddress is loopback.
 	ControlToken string
 	// LatenessLimit is the lateness above which the simulator reports that it fell behind.

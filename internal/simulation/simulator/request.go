@@ -73,13 +73,13 @@ func (c *connection) handleRequest(request *base.Request) error {
 func (c *connection) bindStream(requestURL *base.URL) bool {
 	cameraID, streamName, _ := splitPath(requestURL)
 	if c.stream != nil {
-		return cameraID == "" || cameraID == c.stream.camera.config.ID && streamName == c.stream.name
+		return cameraID == "" || cameraID == c.stream.camera.config.ID && streamName == c.streamName
 	}
 	target := c.simulator.findCamera(cameraID)
-	if target == nil || streamName != MainStream && streamName != Substream {
+	if target == nil || streamName != MainStream && streamName != Substream && (streamName != cardStream || !target.config.Behavior.SDCard) {
 		return false
 	}
-	c.stream, c.behavior = target.streams[0], &target.config.Behavior
+	c.stream, c.streamName, c.behavior = target.streams[0], streamName, &target.config.Behavior
 	if streamName == Substream {
 		c.stream = target.streams[1]
 	}
@@ -175,7 +175,7 @@ func (c *connection) handleKeepalive(kind KeepaliveMode, response *base.Response
 
 // getStreamURL returns the stream's URL with the scheme and host that the client used.
 func (c *connection) getStreamURL(request *base.Request) string {
-	return fmt.Sprintf("%s://%s/%s/%s", request.URL.Scheme, request.URL.Host, c.stream.camera.config.ID, c.stream.name)
+	return fmt.Sprintf("%s://%s/%s/%s", request.URL.Scheme, request.URL.Host, c.stream.camera.config.ID, c.streamName)
 }
 
 func (c *connection) handleDescribe(request *base.Request, state *timeline) *base.Response {
@@ -246,6 +246,8 @@ func (c *connection) handlePlay(request *base.Request, state *timeline) *base.Re
 		return newResponse(base.StatusOK)
 	case c.session.tracks[videoTrack] == nil:
 		return newResponse(base.StatusMethodNotValidInThisState)
+	case c.streamName == cardStream:
+		return c.session.startReplay(request, state)
 	case c.stream.camera.sessionCount.Load() >= maxSessionCount,
 		c.behavior.SingleSession && !c.stream.isReserved.CompareAndSwap(false, true):
 		return newResponse(base.StatusNotEnoughBandwidth)

@@ -29,6 +29,7 @@ type session struct {
 	timestampBase   uint32
 
 	nextSequence uint64
+	replayEnd    clock.Time // of a session of cardStream
 	// pendingDiscard grows while consecutive frames are discarded for one cause.
 	pendingDiscard Entry
 	// hasChangedFormat is true once a frame has differed from the format in the SDP.

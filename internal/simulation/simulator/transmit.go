@@ -16,12 +16,14 @@ const (
 // getFrameTimestamp returns the RTP timestamp of a frame, which is its presentation time. An encoder
 // with B-frames sends a P-frame when it is captured, so the other frames are older.
 func (s *session) getFrameTimestamp(state *timeline, frame *content.Frame) uint32 {
-	timestamp := s.getTimestamp(state, frame.CaptureTime, videoTrack)
-	if frame.Format.BFrames {
-		frameCount := frame.GetReorderOffset() - (content.BFrameGroupSize - 1)
-		timestamp += convertToTicks(time.Duration(frameCount)*time.Second/time.Duration(s.stream.FPS), videoTrack)
+	return s.getTimestamp(state, frame.CaptureTime, videoTrack) + convertToTicks(s.getPresentationOffset(frame), videoTrack)
+}
+
+func (s *session) getPresentationOffset(frame *content.Frame) time.Duration {
+	if !frame.Format.BFrames {
+		return 0
 	}
-	return timestamp
+	return time.Duration(frame.GetReorderOffset()-(content.BFrameGroupSize-1)) * time.Second / time.Duration(s.stream.FPS)
 }
 
 // getFrameBuffer returns an empty buffer that fits the packets of a frame of frameSize bytes, unless they

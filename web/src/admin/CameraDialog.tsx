@@ -6,7 +6,7 @@ import { Probe } from '../camera/Probe';
 import { formatIdentifier } from '../lib/format';
 import { siteNames, storeCamera } from '../state/directory';
 import { Dialog, sendWithOverride } from '../ui/Dialog';
-import { SelectField, TextField } from '../ui/fields';
+import { Checkbox, SelectField, TextField } from '../ui/fields';
 import { createDetectionDraft, DetectionFields, parseDetectionDraft } from './DetectionFields';
 
 const DEFAULT_SPEC: CameraSpec = {
@@ -35,6 +35,7 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
     max_sessions: Number(maxSessions) || undefined,
     password: fields.password || undefined,
     ptz_preset: fields.onvif_url ? fields.ptz_preset : undefined,
+    sd_card: !!fields.onvif_url && fields.sd_card,
     onvif_sensor: fields.onvif_url ? fields.onvif_sensor : undefined,
   };
   const hasSchedule = fields.zone_settings?.some(({ schedule }) => schedule?.length);
@@ -127,6 +128,13 @@ export function CameraDialog({ camera }: { camera?: Camera }) {
           label="PTZ preset"
           hint="The position to which the zones belong. The camera returns to it by itself."
           {...bindText('ptz_preset')}
+        />
+      )}
+      {fields.onvif_url && (
+        <Checkbox
+          label="Fill gaps from its SD card"
+          value={!!fields.sd_card}
+          onChange={(sd_card) => setFields({ ...fields, sd_card })}
         />
       )}
       <TextField

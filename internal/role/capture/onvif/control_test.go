@@ -30,7 +30,7 @@ func TestOnlyTheCamerasSensorMovesAndReturns(t *testing.T) {
 	runWithEachMediaVersion(t, simulator.Behavior{PTZ: true}, func(t *testing.T, server *simulator.Simulator, spec *cluster.CameraSpec) {
 		const name = "Gleis <1> & Süd"
 		ctx := t.Context()
-		sensor, err := OpenSensor(ctx, spec)
+		sensor, err := OpenSensor(ctx, spec, nil)
 		require.NoError(t, err)
 		require.ErrorContains(t, sensor.GoToPreset(ctx, name), "save it first")
 		for range 2 {
@@ -54,7 +54,7 @@ func TestOnlyTheCamerasSensorMovesAndReturns(t *testing.T) {
 		require.InDeltaSlice(t, []float64{0, 0, 0}, position[:], 1e-5)
 
 		spec.MainURL += "/other"
-		_, err = OpenSensor(ctx, spec)
+		_, err = OpenSensor(ctx, spec, nil)
 		require.ErrorIs(t, err, errSensorUnknown)
 	})
 }
@@ -71,7 +71,7 @@ func TestTuningChangesOnlyTheSubstreamsRateAndGOP(t *testing.T) {
 		spec.SubURL = spec.MainURL
 		_, err = TuneSubstream(t.Context(), spec)
 		require.ErrorContains(t, err, "one encoder")
-		sensor, err := OpenSensor(t.Context(), spec)
+		sensor, err := OpenSensor(t.Context(), spec, nil)
 		require.NoError(t, err)
 		require.ErrorContains(t, sensor.Stop(t.Context()), "cannot move")
 	})

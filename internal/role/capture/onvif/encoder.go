@@ -83,7 +83,7 @@ func (s *Sensor) readEncoder(ctx context.Context, token string) (*element, encod
 func TuneSubstream(ctx context.Context, spec *cluster.CameraSpec) (settings captureapi.EncoderSettings, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	s, err := OpenSensor(ctx, spec)
+	s, err := OpenSensor(ctx, spec, nil)
 	if err != nil {
 		return settings, err
 	}

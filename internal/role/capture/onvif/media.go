@@ -18,6 +18,8 @@ const (
 	maxURILength   = 2048
 	// idealSubstreamArea is that of 640x360, which analysis is tuned for.
 	idealSubstreamArea = 640 * 360
+	streamSetup        = `<StreamSetup><Stream xmlns="` + schemaNamespace + `">RTP-Unicast</Stream><Transport xmlns="` + schemaNamespace +
+		`"><Protocol>RTSP</Protocol></Transport></StreamSetup>`
 )
 
 var errNoProfile = errors.New("the device has no media profile with a video source: create one")
@@ -140,8 +142,7 @@ func chooseProfiles(profiles []profile) (main *profile, subs []profile) {
 func (c *client) readStreamURL(ctx context.Context, media service, token string) (string, error) {
 	arguments := "<Protocol>RTSP</Protocol>"
 	if media.namespace == media1Namespace {
-		arguments = fmt.Sprintf(`<StreamSetup><Stream xmlns="%s">RTP-Unicast</Stream><Transport xmlns="%[1]s">`+
-			`<Protocol>RTSP</Protocol></Transport></StreamSetup>`, schemaNamespace)
+		arguments = streamSetup
 	}
 	var reply struct {
 		URI1 string `xml:"MediaUri>Uri"`

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/captureapi"
+	"github.com/faircam/faircam/internal/role/capture/rtsp"
 )
 
 var errSensorUnknown = errors.New("none of the device's sensors has the camera's main_url: read the device again with camera set --onvif")
@@ -20,12 +22,16 @@ type Sensor struct {
 }
 
 // OpenSensor finds a camera's sensor by its main stream, because the numbers change when a device gains a channel.
-func OpenSensor(ctx context.Context, spec *cluster.CameraSpec) (*Sensor, error) {
+// dialSocket, unless nil, replaces TCP.
+func OpenSensor(ctx context.Context, spec *cluster.CameraSpec, dialSocket func(context.Context, string) (rtsp.Socket, error)) (*Sensor, error) {
 	deviceURL, err := url.Parse(spec.ONVIFURL)
 	if err != nil {
 		return nil, errors.New("the URL of the device service is invalid")
 	}
 	s := &Sensor{client: newClient(captureapi.NewDeviceRequest(spec), deviceURL)}
+	if dialSocket != nil {
+		s.transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return dialSocket(ctx, address) }
+	}
 	var sources [][]profile
 	if err := s.tryMediaServices(ctx, func(media service) (err error) {
 		s.media = media

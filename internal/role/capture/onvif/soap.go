@@ -1,4 +1,5 @@
-// Package onvif finds ONVIF devices, reads their streams and controls them, by the Core, Media, Media2 and PTZ specifications.
+// Package onvif finds ONVIF devices, reads their streams and controls them, by the Core, Media, Media2, PTZ,
+// Recording Control and Replay Control specifications.
 //
 // A device's replies are bounded in size and time. Credentials go only to the host of the configured URL: it replaces the
 // host of every address that the device reports, and no redirect or proxy is followed. No error quotes a device's text.

@@ -18,6 +18,7 @@ type sessionControl struct {
 	*negotiation
 	forcesGetParameter bool
 	playedAt           time.Time
+	playHeader         base.Header // nil for live video
 
 	method         base.Method // of the latest request
 	unanswered     bool
@@ -37,7 +38,9 @@ func (c *sessionControl) startRequest(method base.Method, now time.Time) error {
 func (c *sessionControl) sendLatestRequest() error {
 	var header base.Header
 	if c.method == base.Play {
-		header = base.Header{"Range": {"npt=0.000-"}}
+		if header = c.playHeader; header == nil {
+			header = base.Header{"Range": {"npt=0.000-"}}
+		}
 	}
 	c.unanswered = true
 	return c.sendRequest(c.method, c.controlURL, header)

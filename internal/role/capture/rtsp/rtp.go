@@ -74,12 +74,15 @@ func parseSenderReport(data []byte, arrival clock.Time) (mediaclock.SenderReport
 	if len(data) < rtcpSenderInfoEnd || data[0]>>6 != rtpVersion || data[1] != rtcpTypeSenderReport {
 		return mediaclock.SenderReport{}, false
 	}
-	// The subtraction wraps, which extends the NTP era that ends in 2036.
-	seconds := time.Duration(binary.BigEndian.Uint32(data[8:])-ntpToUnixSeconds) * time.Second
-	fraction := time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Second >> 32
 	return mediaclock.SenderReport{
-		Timestamp: binary.BigEndian.Uint32(data[16:]), CameraTime: clock.Time(seconds + fraction), Arrival: arrival,
+		Timestamp: binary.BigEndian.Uint32(data[16:]), CameraTime: parseNTPTime(data[8:]), Arrival: arrival,
 	}, true
+}
+
+func parseNTPTime(data []byte) clock.Time {
+	// The subtraction wraps, which extends the NTP era that ends in 2036.
+	seconds := time.Duration(binary.BigEndian.Uint32(data)-ntpToUnixSeconds) * time.Second
+	return clock.Time(seconds + time.Duration(binary.BigEndian.Uint32(data[4:]))*time.Second>>32)
 }
 
 // sequenceTracker finds skipped RTP sequence numbers. Some cameras do not number packets on TCP, so it ignores the

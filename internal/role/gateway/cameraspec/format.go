@@ -19,6 +19,7 @@ func Format(spec cluster.CameraSpec) api.CameraSpec {
 		Priority: string(spec.Priority), Detector: string(spec.Detector), Zones: make([]api.Zone, len(spec.Zones)),
 		ZoneSettings: formatZoneSettings(spec.ZoneSettings), IntraRefresh: spec.IntraRefresh,
 		ONVIFURL: spec.ONVIFURL, ONVIFSensor: spec.ONVIFSensor, MaxSessions: spec.MaxSessions, PTZPreset: spec.PTZPreset,
+		SDCard: spec.HasSDCard,
 	}
 	if spec.Retention != 0 {
 		public.Retention = new(cluster.Retention(spec.Retention).String())

@@ -57,6 +57,9 @@ func (p *parser) parseSources(input api.CameraSpec) {
 	if p.spec.PTZPreset = strings.TrimSpace(input.PTZPreset); p.spec.PTZPreset != "" && deviceText == "" {
 		p.addError("body.ptz_preset", input.PTZPreset, "it needs onvif_url: add that, or omit the preset")
 	}
+	if p.spec.HasSDCard = input.SDCard; input.SDCard && deviceText == "" {
+		p.addError("body.sd_card", true, "it needs onvif_url: add that, or omit sd_card")
+	}
 	if deviceText == "" || strings.TrimSpace(input.MainURL) != "" {
 		p.spec.MainURL = p.parseURL("body.main_url", input.MainURL, p.stored.MainURL)
 	}

@@ -13,6 +13,7 @@ const (
 	entryEncrypted = 1 << iota
 	entryHasKeyframe
 	entryUnverified
+	entryFromCard
 )
 
 // The bits of an entry's flags from entryTimeErrorShift up hold the header's TimeErrorMillis.
@@ -89,6 +90,9 @@ func appendEntryBlock(output []byte, entries []entry) []byte {
 			if header.IsUnverified {
 				flags |= entryUnverified
 			}
+			if header.IsFromCard {
+				flags |= entryFromCard
+			}
 			if header.FirstKeyframe != 0 {
 				flags, keyframeOffset = flags|entryHasKeyframe, int64(header.FirstKeyframe-header.Start)
 			}
@@ -118,7 +122,7 @@ func parseEntryBlock(data []byte) ([]entry, error) {
 		header := segment.Header{Camera: camera, Epoch: epoch, Sequence: firstSequence + uint64(index), Start: start}
 		flags, keyframeOffset := input.readVarint(), input.readVarint()
 		header.Encrypted, header.TimeErrorMillis = flags&entryEncrypted != 0, uint32(flags>>entryTimeErrorShift)
-		header.IsUnverified = flags&entryUnverified != 0
+		header.IsUnverified, header.IsFromCard = flags&entryUnverified != 0, flags&entryFromCard != 0
 		if flags&entryHasKeyframe != 0 {
 			header.FirstKeyframe = start + clock.Time(keyframeOffset)
 		}
