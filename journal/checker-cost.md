@@ -4,7 +4,7 @@
 
 Verifying a camera cost 2.7 millicores, against 4.7 for recording it. One host could not verify 6,000 cameras, the saved run of 6,000 on
 separate machines was 270 MB, and nine simulators that were under a second late voided that run. The aim was a fifth of the cost.
-**It was missed: the cost is about 0.6 of what it was.**
+**It was missed.** The first design below cost about 0.6 and was less strict; [the second](#every-segment-at-its-acknowledgement-again) is as strict again.
 
 A profile of the first gateway at 640 cameras gave about 0.3 cores to reads, 0.2 to listings and 0.1 to live events. Comparing
 the frames, the only work that must be done, was 5% of the checker.
@@ -74,3 +74,54 @@ rejected, because nothing reconnects after half a second. The limit of 0.5% coun
 ## Power loss and link delay
 
 `kill` sends resets and `pause` still acknowledges packets. `silent` first drops the machine's packets in its namespace. A link delay was not built: the test kernel has no `netem`.
+
+## Every segment at its acknowledgement again
+
+Ranges had made read-after-acknowledge a sample above 200 cameras, and had put listings 20 s apart. They also failed at full size. On separate machines two shards' gateways, with 17% and 54% of their CPU stolen,
+fell behind once and stayed behind: 96 ranges of 4 MiB that share 100 MB/s each take 3.8 s, and the timeout is 4 s. 914 segments expired unread.
+
+`GET /segments.tar` reads segments of many cameras by ID, through the same code as a single read, and gives each failure an entry. The checker collects the acknowledgements of 20 ms into a request.
+Runs of up to 200 cameras still send one for each segment. Audits have the last release's period again: 5 s, and up to 13 s in a shard of over 1,000 cameras. Ranges remain for second reads, up to 1 MiB.
+
+| option | result |
+| --- | --- |
+| One replica request for a range | Dropped. A segment that is read at its acknowledgement has no range. |
+| One event for many segments | Dropped. Segment events are under a tenth of the gateways' and the checker's CPU, and a second event type would be public forever. |
+| Reading from the gateway whose event came first | Rejected: that gateway already knows the segment, so it tests less. |
+| Limiting requests, as before | **Failed.** On a host with 15 to 37% stolen, 1,152 batches held tens of thousands of reads in one gateway. It grew by 361 to 521 MiB, and its events were over 40 s late. The limit now counts segments. |
+
+### Seeded defects
+
+A gateway with four defects, each in segment 25 of 60 cameras, in a real run of 6,000 cameras that only record. No other camera had a violation from the observer.
+
+| defect | cameras caught |
+| --- | --- |
+| Absent for 100 ms after its event | 60 |
+| One changed bit | 60 |
+| Never listed | 60 |
+| Not listed for 14.5 s | 60 |
+
+The mock gateway's table runs with batches too, and its tests of late and omitted segments also pass with `-other-cameras 5999`. An absence of 21 ms is caught. One below the 20 ms of a batch can pass, which the last release would have caught more often.
+
+### What an audit costs
+
+**I had expected reads to be the cost. It is the audits.** With batches and a period of 5 s, 1,000 cameras took 1.50 cores in the checker and the gateways, against 1.05 with ranges and 13 s. An audit is two HTTP requests and 19 calls between nodes:
+twice a watermark, four fences and four lists, and a status. Profiles of 2,700 cameras give about 3.9 ms for an audit and 0.22 ms for a read. Both are flat: system calls and wakeups are a third, and no other part has a tenth.
+
+| change | gain, from profiles of 1,000 cameras |
+| --- | --- |
+| A list of gaps asks control for unseen imports only if a gap overlaps the request, and not for one in the minute's margin | Up to 0.06 cores on the gateway. At 200 audits a second, control fell from 0.36 to 0.11. |
+| It asks the owner for no stage statistics | Not visible in the gateway's profile. |
+| gRPC's read buffer is off, since TLS and the socket have their own | 93 MB of a gateway's 450 MB of heap at 600 machines, from a heap profile before the change |
+
+What stands in the way of a fifth is the audit: at one for each 5 s it is 0.8 millicores by itself. Fences could travel with the lists, which by arithmetic saves a sixth of it. More needs one request that lists many cameras, and one message for each record node.
+
+### Simulators
+
+A local simulator of 1,000 low-bitrate cameras took 0.61 cores with 16 threads, 0.38 with two and 0.31 with one, one run each. The rest was waking idle threads. A run with several simulators now gives each a thread for 100 Mbit/s, and at least two.
+The checker itself took 0.49 and 0.46 cores, and 0.39 with two threads; that was not kept, because it also runs the consoles.
+
+### The stored alerts
+
+At 24,000 cameras the checker reported 229 alerts as never stored. They were all alerts of all nodes between 126.8 and 128.3 s, and such sharp edges pointed to the checker. It listed the last minute every 5 s, which is 12,000 alerts, under a timeout of 4 s.
+By those edges no listing succeeded from 127 to 188 s, and the window moved on regardless. Each 5 s is now listed three times, the last at the same age as before, and a failed query is repeated until its alerts expire.

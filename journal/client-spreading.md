@@ -26,4 +26,12 @@ acts after alerts were late. `StreamAlerts` follows two gateways and takes the f
 | One stream | 376, 411 | 122, 314 |
 | Two streams | 202, 222 | 1, 3 |
 
-It doubles the gateways' alert streams. Other scenarios keep one stream, because two would hide a gateway that drops an alert. The web console still has one.
+It doubles the gateways' alert streams. Other scenarios keep one stream, because two would hide a gateway that drops an alert.
+
+## The console
+
+A console talks only to the load balancer that served it, so it cannot name a second gateway. The event stream's reply names its gateway. A second stream, of alerts only, reconnects until that name differs from the
+first stream's, and ends when it no longer does. It needs no cursor, because the first stream replays everything. A parameter that makes the wrong gateway refuse was rejected: it depends on the proxy's retry settings.
+
+The first version tried once after each doubling delay. With two gateways behind a busy round robin, that leaves 1 console in 128 without a second stream after a minute, so it now tries four times in a row.
+A console with one gateway makes four short requests a minute. The browser test shows a stream on each of two gateways behind nginx; its latency beside a saturated one was not measured.

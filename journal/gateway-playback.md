@@ -54,3 +54,9 @@ Here a media segment's URL is a time interval, so any gateway can serve it.
 ffmpeg decodes recordings frame for frame. On a live playlist it warns "Found duplicated MOOV Atom" at reloads, and loses no
 frame (200 of 200 in 8 s). VLC 3.0.24, tried later with its YUV file output, played live HLS and showed the same 9 distinct
 pictures as ffmpeg for 8 s of a still scene, as HLS and as MP4.
+
+## At 6,000 cameras
+
+A gateway with 55 of the 500 playbacks, on a VM with half of its CPU stolen, took 0.85 cores. Playback was a quarter: 0.10 cores to write, 0.05 to poll the sockets and 0.06 to read and decrypt. Its 22 consoles' alerts took more, 0.24 cores.
+The nine such gateways grew by 55 to 105 MiB. That meets the target, and 500 playbacks on one gateway still would not: each holds the segment that it is sending ([the options](alert-delivery.md#memory)).
+The largest part of the heap after the segments was 27 MB of read buffers for connections to other nodes, and 122 MB at 600 machines.
