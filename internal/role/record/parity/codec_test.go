@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/videolog/segment"
@@ -22,7 +23,7 @@ type packedStripe struct {
 	bodies    map[EpochID][][]byte
 }
 
-func packStripe(t testing.TB, cameraCount, segmentCount, columnCount int, getSize func() int) *packedStripe {
+func packStripe(t require.TestingT, cameraCount, segmentCount, columnCount int, getSize func() int) *packedStripe {
 	p := &packedStripe{survey: &Survey{Epochs: map[EpochID]Epoch{}, Required: ToleratesDomain, IsViewCurrent: true}, bodies: map[EpochID][][]byte{}}
 	for index := range RowCount + cameraCount {
 		name := fmt.Sprintf("node-%03d", index)
@@ -172,4 +173,33 @@ func (m *Manifest) computeRows(bytes Range, getBody func(*Entry) []byte) (rows [
 		}
 	}
 	return rows, builder.Finish()
+}
+
+func TestStripeThatNoChangeAffectsIsStillHealthy(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		earlier, p := packStripe(t, 4, 3, 4, func() int { return 8 }), packStripe(t, 4, 3, 4, func() int { return 8 })
+		require.False(t, p.survey.FindChanges(earlier.survey).Affects(&p.Stripe))
+		node, other := rapid.SampledFrom(p.survey.Nodes).Draw(t, "node"), rapid.SampledFrom(p.survey.Nodes).Draw(t, "other")
+		for id := range node.Data {
+			node.Data[id] = rapid.SampledFrom([][]segment.Run{
+				nil, {{First: 1, Last: 3}}, {{First: 1, Last: 9}}, {{First: 2, Last: 9}}, {{First: 1, Last: 1}, {First: 3, Last: 3}},
+			}).Draw(t, "runs")
+		}
+		switch rapid.IntRange(0, 5).Draw(t, "change") {
+		case 0:
+			node.Rows = nil
+		case 1:
+			node.IsLeaving = true
+		case 2:
+			node.Presence = Awaited
+		case 3:
+			node.Machine = other.Machine
+		case 4:
+			for id, epoch := range p.survey.Epochs {
+				epoch.Nodeset = slices.DeleteFunc(epoch.Nodeset, func(name string) bool { return name == node.Name })
+				p.survey.Epochs[id] = epoch
+			}
+		}
+		require.True(t, p.survey.FindChanges(earlier.survey).Affects(&p.Stripe) || p.survey.Assess(&p.Stripe).AllowsDrop)
+	})
 }

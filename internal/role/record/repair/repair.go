@@ -110,8 +110,9 @@ type Repairer struct {
 	receivedShardAt atomic.Int64
 
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
-	memory       map[epochID]epochMemory
-	failingSince map[string]time.Time
+	memory          map[epochID]epochMemory
+	failingSince    map[string]time.Time
+	verifiedStripes verifiedStripes
 }
 
 // New registers the RPC handlers of repair on server. Run does the repairing.

@@ -117,17 +117,30 @@ func (r *round) assessStripes(ctx context.Context, cameras []cluster.Camera, epo
 func (r *round) assessWithTargets(ctx context.Context) []parity.Assessment {
 	s, hasTargets := r.stripes.survey, false
 	slices.SortFunc(r.stripes.local, func(a, b *coded.Stripe) int { return cmp.Compare(b.Stripe.WindowEnd, a.Stripe.WindowEnd) })
-	assessments := make([]parity.Assessment, len(r.stripes.local))
+	assessments, earlier := make([]parity.Assessment, len(r.stripes.local)), r.verifiedStripes
+	changes := s.FindChanges(cmp.Or(earlier.survey, &parity.Survey{}))
+	r.verifiedStripes = verifiedStripes{&s.Survey, make(map[*coded.Stripe]parity.Assessment, len(assessments))}
 	for index, stripe := range r.stripes.local {
-		if assessments[index] = s.Assess(&stripe.Stripe); !assessments[index].AllowsDrop && !hasTargets && s.IsViewCurrent {
+		assessment := earlier.assessments[stripe]
+		if !assessment.AllowsDrop || changes.Affects(&stripe.Stripe) {
+			assessment = s.Assess(&stripe.Stripe)
+		}
+		if !assessment.AllowsDrop && !hasTargets && s.IsViewCurrent {
 			targets := r.getTargets(ctx)
 			s.addTargets(targets)
 			s.SpreadsRows = s.countMissingRows(r.stripes.local) > maxReturnedRowCount
 			s.IsViewCurrent, hasTargets = targets.isComplete && r.syncView(ctx), true
-			assessments[index] = s.Assess(&stripe.Stripe)
+			assessment = s.Assess(&stripe.Stripe)
 		}
+		assessments[index], r.verifiedStripes.assessments[stripe] = assessment, assessment
 	}
 	return assessments
+}
+
+// verifiedStripes spares the next round the assessment of the healthy stripes whose shards are still there.
+type verifiedStripes struct {
+	survey      *parity.Survey
+	assessments map[*coded.Stripe]parity.Assessment
 }
 
 // lifetime says how long a camera's video is kept.
