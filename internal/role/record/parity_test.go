@@ -23,6 +23,7 @@ import (
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/record"
 )
 
 // minCodedRetention has the shortest window, of 4 s.
@@ -207,4 +208,78 @@ func BenchmarkErasureUnderLoad(b *testing.B) {
 	}
 	c.verifySegments(segments)
 	b.ReportMetric(float64(len(segments)), "segments")
+}
+
+// verifyUnexpiredSegments reads what has at least 20 s of its retention left, and requires that control lists no loss.
+func (c *testCluster) verifyUnexpiredSegments(segments []api.Segment) {
+	c.t.Helper()
+	c.verifySegments(slices.DeleteFunc(slices.Clone(segments), func(listed api.Segment) bool {
+		return time.Since(listed.End) > minCodedRetention-20*time.Second
+	}))
+	losses, err := c.API.ListLosses(c.t.Context())
+	require.NoError(c.t, err)
+	require.Empty(c.t, losses)
+}
+
+// BenchmarkCodedVideoThroughItsLifetime takes four minutes. It cuts the power of an encoder and other nodes, decommissions the
+// encoder, shortens one camera's retention and lengthens another's, and holds video that is about to expire.
+func BenchmarkCodedVideoThroughItsLifetime(b *testing.B) {
+	c := startCluster(b, launcher.Options{DiskQuota: 40e9, Retention: minCodedRetention}, 9, 24, 0.5)
+	first := c.waitForCodedSegments(200)
+	rowHolder := first[0].ParityMachines[0]
+	for index := range 6 {
+		name := []string{rowHolder, listDataMachines(first)[index]}[index%2]
+		require.NoError(b, c.InjectFault(b.Context(), name, record.PowerLossFault, struct{}{}))
+		<-c.GetNode(name).Exited()
+		c.verifySegments(first)
+		require.NoError(b, c.GetNode(name).Start())
+		c.verifyUnexpiredSegments(c.recordFor(2300 * time.Millisecond))
+	}
+	segments, start := c.recordFor(time.Second), time.Now()
+	require.NoError(b, c.API.DecommissionNode(b.Context(), rowHolder))
+	c.waitUntil(func(t *assert.CollectT) {
+		require.EqualValues(t, cluster.NodeRemoved, c.getNodeStatus(t, rowHolder).State)
+	})
+	b.ReportMetric(time.Since(start).Seconds(), "decommission-s")
+	c.eraseNodes(rowHolder)
+	c.verifyUnexpiredSegments(segments)
+
+	held := slices.MinFunc(first, func(a, b api.Segment) int { return a.End.Compare(b.End) })
+	others := slices.DeleteFunc(slices.Clone(c.cameraIDs), func(id string) bool { return id == held.Camera })
+	lengthened, shortened := others[0], others[1]
+	setRetention := func(id, retention string) {
+		camera, err := c.API.GetCamera(b.Context(), id)
+		require.NoError(b, err)
+		_, err = c.API.PutCamera(b.Context(), id, api.CameraSpec{
+			MainURL: camera.MainURL, BitrateMbps: camera.BitrateMbps, Retention: &retention, Confirm: true,
+		})
+		require.NoError(b, err)
+	}
+	setRetention(lengthened, "1h")
+	time.Sleep(time.Until(held.End.Add(minCodedRetention - time.Second)))
+	_, err := c.API.CreateHold(b.Context(), held.Camera, api.HoldRequest{Start: held.Start, End: held.End})
+	require.NoError(b, err)
+	time.Sleep(30 * time.Second)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Zero(t, c.getStorage(t).Repair.PendingBytes)
+		expired, err := c.API.ListSegments(b.Context(), shortened, c.start, held.End.Add(15*time.Second))
+		require.NoError(t, err)
+		require.Empty(t, expired)
+	})
+	c.verifySegments(slices.DeleteFunc(slices.Clone(first), func(listed api.Segment) bool { return listed.Camera != lengthened }))
+
+	segments, start = c.recordFor(time.Second), time.Now()
+	setRetention(shortened, "20s")
+	c.waitUntil(func(t *assert.CollectT) {
+		expired, err := c.API.ListSegments(b.Context(), shortened, c.start, time.Now().Add(-30*time.Second))
+		require.NoError(t, err)
+		require.Empty(t, expired)
+	})
+	b.ReportMetric(time.Since(start).Seconds(), "shortening-s")
+	listed, err := c.API.ListSegments(b.Context(), held.Camera, held.Start, held.End)
+	require.NoError(b, err)
+	c.eraseNodes(listed[0].Machines[0])
+	c.verifyUnexpiredSegments(slices.DeleteFunc(segments, func(listed api.Segment) bool { return listed.Camera == shortened }))
+	c.eraseNodes(listed[0].Machines[1])
+	c.verifySegments([]api.Segment{held})
 }

@@ -100,7 +100,7 @@ func (c Code) GetSpaceFactor(retention time.Duration, cameraCount int64) float64
 		return copies
 	}
 	overhead := smallClusterOverhead
-	if c.machineCount >= largeClusterMachineCount && cameraCount >= camerasPerGroup {
+	if c.machineCount >= largeClusterMachineCount && cameraCount >= 2*minCamerasPerGroup {
 		overhead = largeClusterOverhead
 	}
 	coded := cluster.Redundancy{DataCount: columnCount, ParityCount: cluster.ParityRowCount}.GetSpaceFactor()

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// With camerasPerGroup, a stripe's columns fill evenly. Groups have half of that where more of them spread the rows.
-	camerasPerGroup = 48
+	// With camerasPerGroup, a stripe's columns fill evenly. Groups have down to minCamerasPerGroup where more of them spread
+	// the rows.
+	camerasPerGroup, minCamerasPerGroup = 72, 24
 	// A machine's cameras go to up to this many groups, whose nodes rebuild it together. It bounds a writer's connections.
 	maxReachedGroupCount = 100
 	// With fewer groups than this, each needs every machine.
@@ -74,7 +75,7 @@ func (l *Load) computeGroupCount(topology *Topology, ownRetention, clusterRetent
 	rowShare := 1 / float64(code.ColumnCount)
 	encoderShare := (rowShare + computeJournalShare(cmp.Or(ownRetention, clusterRetention))) / (1 + cluster.ParityRowCount*rowShare)
 	spaceCount := float64(code.machineCount) * encoderShare * float64(demand.MainBytesPerSecond) / float64(max(l.Total.MainBytesPerSecond, 1))
-	count := max(demand.CameraCount/camerasPerGroup, min(int64(math.Round(spaceCount)), 2*demand.CameraCount/camerasPerGroup), 1)
+	count := max(demand.CameraCount/camerasPerGroup, min(int64(math.Round(spaceCount)), demand.CameraCount/minCamerasPerGroup), 1)
 	if bandwidth := topology.minRecordBandwidth; bandwidth > 0 {
 		count = max(count, int64(math.Ceil(float64(demand.MainBytesPerSecond)/(maxJournalShare*bandwidth))))
 	}

@@ -257,7 +257,7 @@ func (r *round) limitExpiry(life stripeLifetime, lifetimes map[string]*lifetime)
 	}
 }
 
-// countStripe adds a stripe to the round's work and reports. Only its repairer counts its bytes.
+// countStripe adds a stripe to the round's work and reports. One holder of a row counts its bytes.
 func (r *round) countStripe(stripe *coded.Stripe, assessment parity.Assessment) {
 	work := &r.stripes
 	if assessment.IsPending {
@@ -266,16 +266,17 @@ func (r *round) countStripe(stripe *coded.Stripe, assessment parity.Assessment) 
 		}
 		r.backlog.PendingBytes++
 	}
-	if work.survey.chooseRepairer(&stripe.Stripe, assessment) != r.Name {
+	if len(assessment.Transfers) > 0 && work.survey.chooseRepairer(&stripe.Stripe, assessment) == r.Name {
+		work.repairs = append(work.repairs, stripeRepair{stripe, assessment})
+		for _, transfer := range assessment.Transfers {
+			r.backlog.PendingBytes += transfer.Bytes
+		}
+	}
+	if assessment.Repairer != r.Name {
 		return
 	}
-	if len(assessment.Transfers) > 0 {
-		work.repairs = append(work.repairs, stripeRepair{stripe, assessment})
-	} else if assessment.IsPending && assessment.IsShortOfSpace {
+	if len(assessment.Transfers) == 0 && assessment.IsPending && assessment.IsShortOfSpace {
 		r.unplacedBytes += stripe.Stripe.RowBytes
-	}
-	for _, transfer := range assessment.Transfers {
-		r.backlog.PendingBytes += transfer.Bytes
 	}
 	dataBytes := stripe.Stripe.SumDataBytes()
 	switch {
