@@ -98,7 +98,8 @@ func listDataMachines(segments []api.Segment) []string {
 
 func TestCodedVideoSurvivesTwoErasedMachinesTwice(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, launcher.Options{Retention: minCodedRetention}, 7, 12, 0.2)
+	// This is the longest retention with that window. Five machines would return the video to two copies after the delay.
+	c := startCluster(t, launcher.Options{Retention: 2*minCodedRetention - time.Second}, 7, 12, 0.2, "--repair-delay=1h")
 	segments := c.waitForCodedSegments(24)
 
 	erased := listDataMachines(segments)[:2]
