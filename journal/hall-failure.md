@@ -74,8 +74,7 @@ form, a second recovery of the sealed epoch. Both are fixed.
 
 - **Times up to 1.6 s late in new sessions.** About 500 failovers on starved successors showed none, so a slow reader is not the cause. One run in which machines lost video for lack of CPU had 79.
   A delay that is steady from PLAY on cannot be observed: an earlier session's clock offset would bound it, and a successor has none. Late simulators look the same.
-- **The spool's memory** is still 2.4 kB a segment. Its CPU during an outage is now constant: 2.5 µs for a camera-second after 72 hours, instead of 49 ms. Each acknowledgement of the drain still scans the backlog.
-  Constant memory needs pages of descriptions on disk, which every scan of `backlog.segments` must then know, and files of many segments.
+- **The spool's memory** was 2.4 kB a segment, and is now [constant](spool-pages.md).
 
 ## The second run: joins that waited for the dead hall
 
@@ -94,3 +93,20 @@ then needed an import, whose two listings waited 5 s each. My traces had missed 
 - A join lists nothing. The writer knows every seal, so it reads backward by sequence. That also saves the question to the dead owner while the view lacks the seal.
 - Reads ask nodes that are down last, and wait 1.5 s instead of 10 s when only those remain.
 - An import's listing waits 0.5 s for members that contain no write quorum. What they might hold is still reported as unavailable.
+
+### The rest of that run
+
+- **The seal is no longer the limit.** A takeover took 0.46 s on average, 0.30 s of it for the seal's commit, and 96% took under 1 s. Recording before that commit would need [another protocol](yield.md) and gain 0.3 s.
+- **Trials.** Without a fault there were 7 in 15 s and 10 in 25 s for 6,000 cameras, far fewer than in the planner's model. The 4,400 others followed vanished cameras: 2.4 for each of 800, and 2,500 when all vanished.
+  One trial at a time for each owner would cut those to a quarter. I did not do that: a camera that only its owner cannot reach looks the same, and would then lose 18 s instead of at most 12.
+- **Late times and second alerts** did not recur. Seven reads of the checker timed out; of its gateways, the two that I looked at had up to half of their CPU stolen.
+- **Ten-second timeouts** remain on pings and handshakes to silent nodes, for which nothing waits.
+- **Memory.** The median process grew by 149 MiB when all cameras reconnected. Their GOPs then start together, so every stage peaks at the same instant and the buffer pool keeps the sum: chunks, joined segments,
+  ciphertext and received copies. Heap profiles show 65 MB more in the pool and nothing else. That is not fixed; encrypting directly from the chunks would remove one of the four.
+
+### At 24,000 cameras
+
+- **One camera had no analysis for 86 s** after a mass reconnection, although it was recorded. I did not find the cause. About 6,000 local reconnections on a starved host left no lane stuck, and the scheduler, the detector
+  connections and the session limits have no path to it that I could see. A dead handshake can delay a substream for 60 s, which is too short. Capture nodes now log such a camera with its lane's state.
+- **55 gaps of 1 ms** were unproved joins with slow predecessors. Their timers had ended the last segment, so they reported no next keyframe; they now take it from the following segment. A dead one cannot be asked.
+- The saturated hosts' machines were refilled once, over 40 s, and failed again when all control nodes restarted. That is the planner's intended backoff.

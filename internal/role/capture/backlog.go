@@ -12,6 +12,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -273,17 +274,24 @@ func (b *backlog) acknowledgePart(header segment.Header, now clock.Time) (isPart
 
 // listNextKeyframes returns CameraStatus.NextKeyframes.
 func (b *backlog) listNextKeyframes(acknowledgedUntil clock.Time) (keyframes []cluster.NextKeyframe) {
-	b.findSegment(0, func(entry *backlogSegment) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for index, entry := range b.segments {
+		next := entry.next
+		// A late node ends a segment by its timer, before the next frame has arrived.
+		if following := b.segments[index+1:]; next == (join.Frame{}) && len(following) > 0 && following[0].continues(entry) &&
+			len(following[0].frames) > 0 {
+			next = following[0].getFrame(0)
+		}
 		for _, part := range entry.writes {
-			if next := entry.next; next.KeyframeHash != 0 && part.to == len(entry.frames) && part.End >= acknowledgedUntil {
+			if next.KeyframeHash != 0 && part.to == len(entry.frames) && part.End >= acknowledgedUntil {
 				keyframes = append(keyframes, cluster.NextKeyframe{
 					SegmentEnd: part.End, SegmentChecksum: part.checksum,
 					Hash: next.KeyframeHash, Earliest: next.Earliest, Latest: next.Latest,
 				})
 			}
 		}
-		return false
-	})
+	}
 	return keyframes
 }
 

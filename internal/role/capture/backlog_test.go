@@ -196,3 +196,21 @@ func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {
 	require.Zero(t, countExcess(2, 4))
 	require.InDelta(t, 80, countExcess(5, 100), 2)
 }
+
+func TestKeyframeAfterASegmentThatItsTimerEndedIsReported(t *testing.T) {
+	s, segments := newTestSegmenter()
+	session, b := &rtspSession{}, newBacklog(testCameraID, nil, &memoryBudget{})
+	for index := range 50 {
+		if s.addFrame(newTestFrame(session, index, 25), 0); index%25 == 24 {
+			s.finishOpenSegment()
+		}
+	}
+	for _, entry := range *segments {
+		b.push(entry)
+	}
+	first := (*segments)[0]
+	b.recordWrite(first, storedPart{Interval: first.Interval(), to: len(first.frames)}, nil)
+	keyframes := b.listNextKeyframes(0)
+	require.Len(t, keyframes, 1)
+	require.Equal(t, (*segments)[1].frames[0].KeyframeHash, keyframes[0].Hash)
+}

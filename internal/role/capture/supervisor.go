@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
@@ -29,10 +31,11 @@ type supervisor struct {
 	writers  *writerMonitor
 	finished chan *pipeline
 
-	isStopping atomic.Bool
-	report     atomic.Pointer[cluster.NodeReport]
-	ingestRate rateMeter
-	shedder    loadShedder
+	isStopping         atomic.Bool
+	report             atomic.Pointer[cluster.NodeReport]
+	ingestRate         rateMeter
+	shedder            loadShedder
+	analysisLogLimiter rate.Sometimes
 
 	// Only run's goroutine changes the maps.
 	mutex     sync.Mutex
@@ -44,7 +47,8 @@ func newSupervisor(shared *services, recovered map[string]*backlog) *supervisor 
 	shared.clusterTimeAdopted = make(chan struct{})
 	s := &supervisor{
 		services: shared, writers: &writerMonitor{services: shared},
-		backlogs: recovered, finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
+		analysisLogLimiter: rate.Sometimes{Interval: analysisLogInterval},
+		backlogs:           recovered, finished: make(chan *pipeline), pipelines: map[string]*pipeline{},
 	}
 	shared.encoder.getBacklogAge = s.getBacklogAge
 	s.report.Store(&cluster.NodeReport{
@@ -115,6 +119,7 @@ func (s *supervisor) handleTick() {
 	pipelines := s.listPipelines()
 	s.supervisePipelines(pipelines, now)
 	s.updateReport(pipelines, now)
+	s.analysisLogLimiter.Do(func() { s.logUnanalyzedCamera(pipelines, now) })
 	s.isDiskSpaceShort.Store(s.control.IsDiskSpaceShort())
 	s.sender.SetSlowMachine(s.control.GetSlowMachine())
 	s.gate.recordTick()
