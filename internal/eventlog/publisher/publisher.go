@@ -106,17 +106,23 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
 // Publish sends event to the gateways and stores it in the background. It never blocks. An alert gets the site, name
 // and priority that its camera has in the node's view, and a gap the site, so that a gateway can filter them
 // before it knows the camera.
-func (p *Publisher) Publish(event cluster.Event) {
+func (p *Publisher) Publish(event cluster.Event) { p.PublishWithReceipt(event) }
+
+// PublishWithReceipt is Publish that returns a channel which is closed once event is stored, or nil if it has none.
+func (p *Publisher) PublishWithReceipt(event cluster.Event) (stored <-chan struct{}) {
 	if !event.Type.IsStored() {
 		p.publishTransient(event)
-		return
+		return nil
 	}
 	p.detachSnapshot(&event)
-	if _, err := p.enqueueEvent(event, nil); err != nil {
+	entry, err := p.enqueueEvent(event, nil)
+	if err != nil {
 		p.dropLog.Do(func() {
 			p.env.Logger.Error("event not stored yet", "type", event.Type, "camera", event.Camera, "error", err)
 		})
+		return nil
 	}
+	return entry.stored
 }
 
 // Store is Publish that waits until event and its snapshot are stored. After an error they may still be stored.

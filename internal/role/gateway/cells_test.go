@@ -186,3 +186,31 @@ func TestHubNamesSmallCellsWithoutBecomingUnhealthy(t *testing.T) {
 		return err == nil && status.Healthy
 	})
 }
+
+func TestAlertsOfTheLiveStreamUseNoneOfTheBacklogRate(t *testing.T) {
+	t.Parallel()
+	const alertCount = 30
+	central := newFixture(t)
+	north := central.startCell(t, "north", "east")
+	for range alertCount {
+		north.storeAlert("north.east", north.getTime())
+	}
+	storedAt := central.getTime().Std()
+	waitUntil(t, "the durable stream has passed them", func() bool {
+		return central.waitForCell("north", api.CellConnected).CompleteUntil.After(storedAt)
+	})
+	alerts, err := central.client.ListAlerts(t.Context(), "", time.Time{}, time.Time{})
+	require.NoError(t, err)
+	require.Len(t, alerts, alertCount)
+	families, err := central.server.env.Metrics.Gather()
+	require.NoError(t, err)
+	counts := map[string]float64{}
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "faircam_hub_events_total" {
+				counts[metric.GetLabel()[0].GetValue()] = metric.GetCounter().GetValue()
+			}
+		}
+	}
+	require.Less(t, counts["durable"], float64(alertCount), "each was stored a second time: %v", counts)
+}

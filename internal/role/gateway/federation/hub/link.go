@@ -48,6 +48,7 @@ type link struct {
 	summaryChanged chan struct{}
 	summary        atomic.Pointer[cellSummary]
 	progress       progress
+	receipts       liveReceipts
 	// stopSynchronizer is nil unless this gateway synchronizes the cell. Only Service.Run changes it, under the mutex.
 	stopSynchronizer context.CancelFunc
 
@@ -157,10 +158,11 @@ func (s *liveStream) follow(target *gateway) error {
 			case event.Type == cluster.EventHealth:
 				l.service.feed.Broadcast(event)
 			default:
-				l.service.publisher.Publish(event)
+				l.receipts.add(&event, receipt{l.service.publisher.PublishWithReceipt(event), l.service.env.Clock.Now()})
 				l.service.metrics.live.Inc()
 			}
 		}
+		l.receipts.setStreamTime(batch.Time)
 		return nil
 	})
 }

@@ -55,6 +55,8 @@ func (l *link) runSummaryPolls() {
 		case <-time.After(summaryInterval/2 + rand.N(summaryInterval)):
 		case <-l.lifetime.Done():
 		}
+		saved, _ := l.service.loadCheckpoint(l.name, l.definition)
+		l.receipts.deleteBefore(saved.CompleteUntil)
 		// The live stream reports a failure of the link, and the next poll repeats the rest.
 		if l.fetchSummary(l.lifetime) == nil && l.checkContact().IsSynchronizing {
 			_ = l.sendUsers(l.lifetime)

@@ -70,7 +70,7 @@ func (l *link) importEvents(ctx context.Context, target *gateway) error {
 		if len(batch.Cursor) > maxCursorLength {
 			return fmt.Errorf("the cursor has %d bytes: the limit is %d", len(batch.Cursor), maxCursorLength)
 		}
-		if err := l.storeEvents(ctx, batch.Events, repeatLimiter); err != nil {
+		if err := l.storeEvents(ctx, batch, repeatLimiter); err != nil {
 			return err
 		}
 		l.progress.advance(len(batch.Events) > 0, func(current *checkpoint) {
@@ -88,14 +88,26 @@ func (l *link) importEvents(ctx context.Context, target *gateway) error {
 }
 
 // storeEvents paces the events that are new to consumers, so that a backlog delays no other cell's alerts. Those that
-// the live stream has delivered cost only a write, and wait for the cell's own repeatLimiter.
-func (l *link) storeEvents(ctx context.Context, events []cluster.Event, repeatLimiter *rate.Limiter) error {
+// only another gateway has delivered cost a write, and wait for the cell's own repeatLimiter.
+func (l *link) storeEvents(ctx context.Context, batch federation.Batch, repeatLimiter *rate.Limiter) error {
 	s := l.service
 	writes, writeContext := errgroup.WithContext(ctx)
-	for _, event := range events {
+	liveContext, cancel := context.WithTimeout(writeContext, liveSilenceTimeout) // The two streams can have different clocks.
+	defer cancel()
+	for _, event := range batch.Events {
 		limiter := s.backlogLimiter
 		if event.Type == cluster.EventAudit {
 			limiter = s.auditLimiter
+		} else if stored := l.receipts.find(liveContext, &event, batch.Time); stored != nil {
+			writes.Go(func() error {
+				select {
+				case <-stored:
+					return nil
+				case <-writeContext.Done():
+					return writeContext.Err()
+				}
+			})
+			continue
 		} else if s.feed.HasDelivered(&event) {
 			limiter = repeatLimiter
 		}
