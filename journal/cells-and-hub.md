@@ -55,7 +55,7 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 | How is `stale` judged? | By an upper bound of the offset, from a request and its reply, stored with the event. | The time in each batch alone gives a lower bound. A queue on a thin link would then make old alerts look fresh. |
 | Which gateway of a cell gets requests? | The one with the live stream, which is the only failure detector. Requests end with it. | A connection pool over all gateways waits for a timeout on each idle connection to a dead machine. |
 | How is the backlog read? | As a stream that the hub reads slowly. | Pages: a cursor does not advance past events from memory in every case, so a page could repeat forever. |
-| What is paced? | Only events that the live stream has not delivered, and audit entries at a rate of their own (2,000 a second). | Pacing all would cap a whole metro at 200 events a second. So did audit entries at first: each view in a station has one, and the ordered stream held alerts behind them. |
+| What is paced? | Only events without a [receipt of the live stream](cells-benchmark.md#what-the-runs-found), and audit entries at a rate of their own (2,000 a second). | Pacing all would cap a whole metro at 200 events a second. So did audit entries at first: each view in a station has one, and the ordered stream held alerts behind them. |
 | Which users does a cell get? | Those of the sites that an admin of the hub has allowed, at the cost of one command for each site. | Those of all sites that it reports: a stolen cell would report every site and get every station's password hashes. Those that it was the first to report, which I built first: it could still claim a site that had users and no camera anywhere. |
 | Who creates a cell's API and enrollment tokens? | Only its local admins. | Forwarded callers too, as at first: the cell has no account to bind the token to, so it outlived the hub's user. |
 | How do audit entries resume? | A cell publishes a copy of a resumable type. | Making `audit` resumable would change every existing store and every feed's memory. |
@@ -63,7 +63,7 @@ It copied events over the public API, with one cut-off cell and 25,000 old alert
 
 ## Known costs
 
-- Each event is written once for each hub gateway, and once more by the synchronizer.
+- Each event is written once for each hub gateway.
 - Each cell has its own subscription for updates. After all gateways restart, each reads the hub's log from its checkpoint, four at a time.
 - A thief who controls the link from before the revocation can hide it from the hub, and forge that cell's events. `cell remove` ends that.
 

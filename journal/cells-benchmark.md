@@ -1,0 +1,58 @@
+# Checking cells and a hub under faults
+
+## Problem
+
+Cells had tests of single alerts and a load rig with emulated cells, but no run compared every frame and alert through a cut. No run had a link with a delay either: the kernel has no netem.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Who judges a cell? | The ordinary checker, once for each cell, with that cell's own faults as its truth. The tallies are then merged, so the report has the usual phases and machines. | One checker at the hub cannot see a cut cell. One truth for all cells exempts too much: a fault of record nodes in two cells would count as two failure domains. |
+| What is the link? | A TCP relay with a delay, a rate that connections share in turns, and cuts that hold bytes, handshakes and closes until a retransmission with TCP's doubling timeout. | Packets through a TUN device have the real queue and congestion control, but need a namespace and a device, and work on one host only. A relay that resumes at the heal flatters the reconnection. |
+| How do 72 hours arrive? | An injected fault publishes 25,000 alerts with capture times over 72 hours through a real gateway, store and feed of the cell. | Cameras alert at most every 8 s, so 16 would need 3.5 hours. |
+| When must the hub have an alert? | By the end of the run, so a scenario sets the deadline. | Waiting until the hub has caught up passes a drain of any speed. |
+| How does a run span machines? | Each shard starts, faults and judges its own cells, and sends only verdicts and the first receipt of each alert. | Installing 300 machines with `join` and cutting them from outside needs 100 sets of credentials. |
+
+The relay ends each TCP connection, so a sender measures no queue, and an alert waits for one chunk of each other connection. It therefore says nothing about a FIFO that video fills.
+[cells-and-hub.md](cells-and-hub.md#video-on-a-thin-link) has that case on a kernel queue. The old alerts also have new positions, so the replay does not read 72 hours of the index.
+
+## What the runs found
+
+| finding | before | after |
+| --- | --- | --- |
+| [The feed compared each alert with its camera's whole backlog](bugs/backlog-slowed-the-feed.md). | New alerts up to 25 s late, on 8 saturated CPUs | At most 217 ms, on 16 CPUs |
+| The backlog's limiter had no burst, and lost the time of each late timer and each batch's writes. | 152 events a second of 200, on 8 CPUs | 187, on 16 |
+| Audit entries shared that rate, in the same ordered stream. Found by reading, while sizing the large run. | One entry for each view in any station | A rate of their own |
+| The durable stream paced events that the live one had delivered; see below. | Still behind after about 70 s | Caught up in 26 s |
+| [Two cells with one problem broke `/metrics`](bugs/two-cut-cells-broke-metrics.md). | | |
+
+The first two rows also differ in their CPUs, so they are not each change's own gain. Only the profile attributes the first.
+
+**A hub that never caught up.** The durable stream skipped the backlog's rate only for events in the feed's memory. That holds 16,384 records, and each gateway and the synchronizer add one for each event, so it covers seconds
+of a busy hub. Behind that horizon every new alert counted as backlog, and so did one that arrived just before its live copy. The 13 events a second missing above led me to it, although I did not confirm that they have this cause.
+`hubload --cells 100 --alert-rate 400 --backlog 2000` shows it (8 CPUs, one run each; the old release also never finished in 230 s on a crowded host). Each link now keeps a receipt for each event that its live stream has published, until
+the stored checkpoint passes it, and the durable stream waits for that write instead of repeating it. A larger memory in the feed would only have moved the horizon. Pacing by an event's age would have doubled what a flooding cell may send.
+
+**The checker's own mistakes.** Its first poll of `GET /cells` alternated between the two failed gateways of a centre and saw nothing for 45 s, which passed and showed a reconnection of 26 s.
+It now stays with a gateway that works, and 10 s without a list is a violation. After a passing run I raised the allowance for a reconnection from a guessed 5 s to the 7 s that the
+hub's timeouts add up to (runs need 0.7 to 1.7 s), and `cells.yaml` from 200 to 210 s, since its backlog ended at 192 s.
+
+## `cells.yaml`
+
+One run on 16 CPUs: 6 cells, 96 cameras, 490,425 frames and 27,000 alerts. No frame was lost outside the two failed machines' gaps of 2.0 s. Local alerts took at most 380 ms.
+The table has the slowest consumer of the hub after the cell's first, without the link's 20 ms. The limit is about 1 ms.
+
+| during | feed, ms | webhook, ms | why |
+| --- | --- | --- | --- |
+| A cut of three other cells | 24 | 24 | |
+| A backlog of 25,000, and four exports on a link of 2 Mbit/s | 52 | 51 | |
+| The loss of a centre | 518 | 1,168 | Consumers leave a silent gateway after 0.6 s, and the output changes its gateway. |
+| The silent loss of the cell's machine that served the hub | 1,973 | 1,973 | `liveSilenceTimeout` of 1.5 s, then a handshake. Two live streams would remove it, at twice the hub's writes. |
+
+The backlog took 147 s, where the rate allows 125. The centre's loss cost 3 s, and 1,000 alerts that the live stream had delivered at the heal were paced again.
+
+## Cells on one host
+
+`metro-cells.yaml` with 3 cells of 240 cameras passed on 8 CPUs, with the hub on 8 others. The cells used 5.2 cores: 1.4 for each cell's nodes, of which 0.34 is calibrated detection, 0.19 for its simulator and
+0.15 for its checker. A cell of 10 cameras uses 0.35. `cells.yaml` with its full calibrated work needs 9 cores, and fails on 8.
