@@ -3,8 +3,10 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +37,8 @@ type cellRun struct {
 	coordinator
 	index  int
 	record runRecord
+	// attachedHub is nil unless the cell is enrolled at a hub that outlasts the run.
+	attachedHub *testCluster
 }
 
 // cellResult is what a shard reports about one of its cells.
@@ -172,6 +176,11 @@ func (r *cellRun) startCluster(ctx context.Context, listeners *linkListeners, di
 }
 
 func (r *cellRun) enroll(ctx context.Context, hub *testCluster) error {
+	if cells, _ := checker.FetchReply(ctx, hub.gateways, func(ctx context.Context, client *apiclient.Client) ([]api.Cell, error) {
+		return client.ListCells(ctx)
+	}); slices.ContainsFunc(cells, func(listed api.Cell) bool { return listed.Name == r.plan.CellName }) {
+		return errors.New("the hub already has a cell of that name: remove it with `faircam cell remove`, or use another hub")
+	}
 	// A new cluster accepts the calls once it has raised its cluster version, and both are safe to repeat.
 	return pollUntil(ctx, statusTimeout, time.Second, func() error {
 		token, err := checker.FetchReply(ctx, r.cluster.gateways, func(ctx context.Context, client *apiclient.Client) (api.CellToken, error) {
@@ -181,16 +190,33 @@ func (r *cellRun) enroll(ctx context.Context, hub *testCluster) error {
 			return err
 		}
 		return hub.gateways.SendRequest(func(client *apiclient.Client) error {
-			_, err := client.AddCell(ctx, token.Name, api.CellEnrollment{Token: token.Token, Replace: true})
+			_, err := client.AddCell(ctx, token.Name, api.CellEnrollment{Token: token.Token})
+			if err == nil && !hub.isLocal {
+				r.attachedHub = hub
+			}
 			return err
 		})
 	})
+}
+
+func (r *cellRun) leaveAttachedHub() {
+	if r.attachedHub == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if err := r.attachedHub.gateways.SendRequest(func(client *apiclient.Client) error {
+		return client.Call(ctx, http.MethodDelete, "/cells/"+r.plan.CellName, nil, nil, nil)
+	}); err != nil {
+		r.logger.Warn("the cell was not removed from the hub", "error", err)
+	}
 }
 
 func (cells cellGroup) close() {
 	var closes errgroup.Group
 	for _, r := range cells {
 		closes.Go(func() error {
+			r.leaveAttachedHub()
 			if r.link.Close(); r.cluster != nil {
 				r.cluster.close()
 			}

@@ -75,3 +75,14 @@ test('a large fleet loads only what is shown, and follows its changes', async ()
   expect(['a', 'b'].map(getCameraTitle)).toEqual(['Gate', 'South · Lift']);
   expect(server.requests).toHaveLength(3);
 });
+
+test('a site that a partial list has omitted is loaded again', async () => {
+  await startDirectory(100_000);
+  const cameras = server.cameras.splice(0);
+  requestSite('North');
+  await vi.advanceTimersByTimeAsync(0);
+  expect(camerasBySite.value.get('North')).toEqual([]);
+  server.cameras = cameras;
+  await vi.advanceTimersByTimeAsync(5 * SECOND);
+  expect(camerasBySite.value.get('North')).toHaveLength(1);
+});

@@ -4,7 +4,7 @@
  */
 import { batch, computed, signal } from '@preact/signals';
 import { queryCameras, queryCoverage } from '../api/queries';
-import type { Camera } from '../api/types';
+import type { Camera, SiteCoverage } from '../api/types';
 import { compareNames } from '../lib/search';
 import { MINUTE, SECOND } from '../lib/time';
 import { coverage } from './cluster';
@@ -122,6 +122,14 @@ async function preloadCameras(signal: AbortSignal): Promise<void> {
   });
 }
 
+/** Returns the loaded sites that lack cameras, as when a cell has answered one request too late. */
+const listIncompleteSites = (sites: SiteCoverage[]) =>
+  sites
+    .filter(
+      ({ site, total, unreachable = 0 }) => (camerasBySite.value.get(site)?.length ?? total) < total - unreachable,
+    )
+    .map(({ site }) => site);
+
 /** Loads the changed sites again. Above MAX_SITE_REQUEST_COUNT, it forgets them, and screens request what they show. */
 async function refreshShownCameras(changedSites: string[], signal: AbortSignal): Promise<void> {
   const failedSites = [...requestedSites].filter((site) => !camerasBySite.value.has(site));
@@ -156,7 +164,7 @@ export async function pollDirectory(signal: AbortSignal): Promise<void> {
     );
     if (cameras.total > MAX_PRELOADED_COUNT) {
       preloadTime = -Infinity;
-      await refreshShownCameras(changedSites, signal);
+      await refreshShownCameras([...new Set([...changedSites, ...listIncompleteSites(sites)])], signal);
     } else if (performance.now() - preloadTime > MAX_AGE_MS || changedSites.length > MAX_SITE_REQUEST_COUNT) {
       await preloadCameras(signal);
       preloadTime = performance.now();
