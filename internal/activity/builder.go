@@ -72,6 +72,16 @@ func (b *Builder) AddChanges(captureTime clock.Time, changes Grid) {
 	}
 }
 
+// AddEntry marks the cells of an alert's object as changed in its second. The alert can follow the last change, as when it
+// needs a second picture of someone who has stopped.
+func (b *Builder) AddEntry(captureTime clock.Time, object Grid) {
+	if b != nil {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.getSecond(getUnixSecond(captureTime)).changes.addCells(&object)
+	}
+}
+
 // Interrupt says that the next picture is not compared with the previous one.
 func (b *Builder) Interrupt() {
 	if b != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/activity"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
@@ -171,6 +172,7 @@ func (l *Lane) raiseAlert(held *alert) {
 	held.event.Alert.RaisedAt, held.event.Alert.HasSnapshot = l.dispatcher.config.Clock.Now(), held.frame.isPicture
 	held.event.Alert.PossiblySameAs = l.findInterruptedAlert(held)
 	l.alerts.known = append(l.alerts.known, held)
+	l.index.AddEntry(held.event.Time, activity.MakeGrid(held.event.Alert.Box))
 	l.dispatcher.metrics.alerts.Inc()
 	l.sendAlert(held)
 }

@@ -67,6 +67,22 @@ func TestOwnerIndexesChangesOutsideTheZonesInTheCamerasCoordinates(t *testing.T)
 	}
 }
 
+func TestSecondOfAnAlertMatchesAlthoughItsObjectHasStopped(t *testing.T) {
+	node := newSimulation(0).nodes[0]
+	lane := node.dispatcher.OpenLane(cluster.Camera{Owner: node.name, Spec: cluster.CameraSpec{Detector: cluster.DetectorMotion}})
+	lane.index = activity.NewBuilder(indexKey, "")
+	scene := mediatest.Scene{}
+	for slot := range 5 { // The object appears at 0.8 s.
+		lane.pictures.Emit(indexStart.Add(time.Duration(slot+3)*slotDuration), scene.Render(nil), false)
+		scene.Objects = []image.Rectangle{image.Rect(100, 100, 140, 200)}
+	}
+	lane.index.Close()
+	chunks, _ := lane.index.TakeChunks()
+	alert := node.publisher.events[0]
+	require.Equal(t, time.Second, alert.Time.Sub(indexStart).Truncate(time.Second))
+	require.Equal(t, byte(0b11), searchFirstSeconds(chunks[0].Data, alert.Alert.Box, false)[0])
+}
+
 func TestOnlyConfidentPeopleAreIndexed(t *testing.T) {
 	node := newSimulation(0).nodes[0]
 	spec := cluster.CameraSpec{Detector: cluster.DetectorInference, Detection: cluster.DetectionOptions{Classes: []int{0, 6}}}

@@ -1,0 +1,51 @@
+# The search index
+
+**Problem.** Finding who left a bag meant watching 12 hours at 8 times the speed. Analysis already compares every camera's pictures each second, and threw the result away.
+A study put an index at 5 MB a camera-day, 62 MB with thumbnails, and its CPU at 0.2 ms a camera-second. The question was where to keep 5 TB of it, so that it follows
+retention and holds, survives a machine, and a day is read in 100 ms.
+
+## Where it is stored
+
+These were compared by arithmetic; only the last was built.
+
+| option | for | against |
+| --- | --- | --- |
+| Inside the video's segments | Retention, holds, parity and repair come with it | A day is 1,440 to 86,400 segments, each encrypted as a whole: 0.7 GB and as many seeks |
+| A second video log for each camera | The same | Twice the epochs in control, and still 1,440 seeks a day, or 11 s on a hard disk |
+| The event group | Exists, with holds | Five machines for 5 TB, on their system disks |
+| A database on each record node | Compaction makes a camera's day contiguous | One instance for each disk; a damaged table stops it |
+| **A file for each camera and day, on the video disks** | A day is one read. Damage costs one block. No change to volumes. | Its own deletion and evacuation: 250 lines |
+
+The file is possible because the index is a set. A block says "this second was examined, and these cells changed". Answers are united bit by bit, so order, duplicates and
+location do not matter, and whatever is missing is *unindexed*. That one rule replaces fences, epochs, a directory and fsync.
+
+- **A block has all of a second or does not claim it.** My first builder flushed the open second in two parts. Losing the first part would have made a change look quiet. A property
+  test now drops random blocks.
+- **Placement is per capture node and day,** not per camera. Hashing cameras over 148 record nodes would take about 60 calls for each flush, and connections outside the node's subset.
+  A pair for the whole node takes two calls every 10 s.
+- **So readers ask everyone,** which also makes evacuation free to choose any node. A gateway remembers who had a camera's day and asks those first, so a timeline's polls and
+  a moving pointer cost two calls. A search that stays incomplete costs one call for each record node.
+- **Record nodes evaluate.** A station's day is up to 640 MB of blocks, and 1.7 MB of bitmaps.
+- **No compression.** A quiet second is one byte, and a busy one only its non-empty rows. Blocks of 10 s are too small for zstd to gain, and the scan needs no buffer.
+- **People are a grid too.** The study kept boxes. A search only asks whether one touches the region.
+
+## What "examined" means
+
+A change is dated to the whole time between its two pictures, so at one picture a second a match is two seconds long. Pictures over 2.5 s apart examine nothing between them, but the
+later one still reports its change: that is where a bag that was left during an outage shows.
+
+An alert's box also counts as a change in the alert's own second. Without that, the browser test failed in 5 of 13 runs: the simulated intruder appears at once and stands
+still, and `motion` alerts two samples later, which can be in the next second.
+
+For `class=person`, a model looks only near zones. Calling everything outside the zones unindexed would make most searches useless at night, and calling it quiet would be wrong. A second
+is undecided if the region changed outside the zones, or if no model answered.
+
+## Not done
+
+- Repair does not restore a lost copy, as with alert snapshots. After a second loss that time is unindexed.
+- A standby does not index, so a capture node's crash leaves up to 10 s unindexed for a critical camera too.
+- Thumbnails are on a fixed grid of 5 s, so a short event's thumbnail may not show it.
+
+## A bug that a test found
+
+A thumbnail request for the year 9999 made a record node list hourly files until the time overflowed, which never ended and exhausted the memory. The loop now counts periods.
