@@ -22,6 +22,7 @@ const (
 	// An object that appears without a change needs a second result, unless it has unambiguousConfidence.
 	unambiguousConfidence = 0.7
 	// A crop has contextMargin pixels around its change, which is at least minPersonHeight high: it can be only a leg.
+	// The model can miss someone who fills their crop, so a second one has a margin of half the height.
 	contextMargin   = 12
 	minPersonHeight = 56
 	// The zones' crop has room above them for a person of initialPersonHeight pixels, or for the tallest one so far. It is
@@ -185,7 +186,11 @@ func (p *Planner) groupChanges() (groups []image.Rectangle) {
 	for _, next := range p.pending {
 		bounds := next.bounds
 		bounds.Min.Y = min(bounds.Min.Y, bounds.Max.Y-minPersonHeight)
-		bounds = bounds.Inset(-contextMargin)
+		margin := contextMargin
+		if next.resultCount > 0 && !next.isRecheck { // The same crop would give the same result.
+			margin = max(2*contextMargin, bounds.Dy()/2)
+		}
+		bounds = bounds.Inset(-margin)
 		for _, known := range p.detections {
 			if box := known.Box.ToPixels(p.pictureSize); box.Overlaps(next.bounds) {
 				bounds = bounds.Union(box.Inset(-contextMargin / 2))

@@ -92,6 +92,15 @@ func TestOnlyChangesNearZonesAreExaminedAndOtherObjectsAreKept(t *testing.T) {
 	require.Equal(t, []image.Rectangle{stander}, c.analyzeScene(makeScene(stander)))
 }
 
+func TestChangeInWhichNobodyIsFoundIsExaminedAgainWithMoreContext(t *testing.T) {
+	c, person := startCamera(), image.Rect(300, 200, 352, 296)
+	first, _ := c.planScene(makeScene(person))
+	c.ApplyResult(c.captureTime, first, nil)
+	second, _ := c.planScene(makeScene(person))
+	require.False(t, first.containsRegion(person.Inset(-person.Dy()/2)))
+	require.True(t, second.containsRegion(person.Inset(-person.Dy()/2)))
+}
+
 func TestChangeOfADroppedPictureIsInTheNextMosaic(t *testing.T) {
 	c := startCamera()
 	for range 5 {
