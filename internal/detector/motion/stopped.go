@@ -53,33 +53,13 @@ func (a *Analyzer) excludeOccluders(object *staticObject, maxPersonCellCount int
 	shifted, _ := m.estimateCreep(&stopped, mask.size.X/4)
 	for _, found := range mergeFragments(extractComponents(&mask), maxPersonCellCount) {
 		isKnown := slices.ContainsFunc(protrusions, func(part component) bool { return part.bounds.Inset(-joinDistance).Overlaps(found.bounds) })
-		if !isKnown && found.bounds.Dy() >= maxTrimHeight && !found.isLine() && m.hasNewOutline(&found, &first) &&
-			!shifted.matchesComponent(&found, &m.current) {
+		if !isKnown && found.bounds.Dy() >= maxTrimHeight && !found.isLine() && !shifted.matchesComponent(&found, &m.current) {
 			for _, cell := range found.cells {
 				appearance.cells[mask.getIndex(cell)] = first.cells[mask.getIndex(cell)]
 			}
 		}
 	}
 	*object = newStaticObject(object.component, &appearance)
-}
-
-// hasNewOutline reports whether half of the component's rows have two edges that the earlier picture lacks. The area that an edge of
-// a train has crossed has one, and the area that someone has left has none.
-func (m *backgroundModel) hasNewOutline(found *component, earlier *grid[color]) bool {
-	const edgeWidth = 2
-	outlinedCount, area := 0, found.bounds.Inset(-edgeWidth).Intersect(earlier.getBounds())
-	for y := found.bounds.Min.Y; y < found.bounds.Max.Y; y++ {
-		currentRow, earlierRow, edgeCount := m.current.getRow(y), earlier.getRow(y), 0
-		for x := area.Min.X; x+edgeWidth < area.Max.X; x++ {
-			if currentRow[x].computeDistance(currentRow[x+edgeWidth]) > earlierRow[x].computeDistance(earlierRow[x+edgeWidth])+m.threshold {
-				edgeCount, x = edgeCount+1, x+edgeWidth
-			}
-		}
-		if edgeCount >= 2 {
-			outlinedCount++
-		}
-	}
-	return 2*outlinedCount >= found.bounds.Dy()
 }
 
 // drawAppearance returns a copy of picture in which the object has its stored colors.
