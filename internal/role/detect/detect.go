@@ -17,6 +17,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/detector"
+	"github.com/faircam/faircam/internal/detector/mosaic"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 	// requestTime is the CPU time of a request beside the model's. A node in a capture node's process shares its cores,
 	// on which the same sample has cost hostedCaptureTime.
 	requestTime, hostedCaptureTime = time.Millisecond, 8 * time.Millisecond
+	// Admission reserves a whole picture, and a congested node falls back to smaller crops. Those may take at most
+	// maxCongestedShare of the reservation, because alerts are late once they take all of it.
+	maxCongestedShare = 0.75
 	// viewCheckInterval bounds the delay of a new model.
 	viewCheckInterval = 250 * time.Millisecond
 	// registrationTimeout bounds the wait for control before the node is ready.
@@ -58,16 +62,21 @@ func (c *Config) applyDefaults(common node.Config) error {
 
 // getCapacityFPS returns the guaranteed samples a second that the node can analyze if all of each picture changes.
 func (c *Config) getCapacityFPS(common node.Config, format detector.PictureFormat) float64 {
-	modelTime := format.CPUTime
+	otherTime := requestTime
 	switch {
 	case c.DetectFPS != 0:
 		return c.DetectFPS
-	case modelTime == 0:
+	case format.CPUTime == 0:
 		return computeCapacity(c.Workers, max(common.CostScale, minCostScale))
 	case common.IsHosted:
-		modelTime += hostedCaptureTime
+		otherTime += hostedCaptureTime
 	}
-	return math.Ceil(min(float64(c.Workers), common.Cores) / (modelTime + requestTime).Seconds())
+	wholeSeconds := (format.CPUTime + otherTime).Seconds()
+	congestedSeconds := wholeSeconds
+	if format.TakesMosaics {
+		congestedSeconds -= (1 - mosaic.CongestedShare) * format.CPUTime.Seconds()
+	}
+	return math.Ceil(min(float64(c.Workers), common.Cores) / max(wholeSeconds, congestedSeconds/maxCongestedShare))
 }
 
 // Run serves detection requests until ctx ends.

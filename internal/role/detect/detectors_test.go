@@ -29,10 +29,14 @@ func TestPackagedModelAppliesUnlessAFlagNamesAnother(t *testing.T) {
 
 func TestCapacityFollowsTheModelsCost(t *testing.T) {
 	config, machine := Config{Workers: 4}, node.Config{Cores: 4}
-	require.InDelta(t, 400, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 9 * time.Millisecond}), 1)
-	require.InDelta(t, 40, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 99 * time.Millisecond}), 1)
+	getCapacity := func(milliseconds time.Duration, takesMosaics bool) float64 {
+		return config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: milliseconds * time.Millisecond, TakesMosaics: takesMosaics})
+	}
+	require.InDelta(t, 400, getCapacity(9, true), 1)
+	require.InDelta(t, 40, getCapacity(99, true), 1)
+	require.InDelta(t, 300, getCapacity(9, false), 1, "a model of a fixed size has no smaller input as its margin")
 	machine.IsHosted = true
-	require.Less(t, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 9 * time.Millisecond}), 240.0, "the same cores decode")
+	require.InDelta(t, 0.75*4000/(0.6*9+9), getCapacity(9, true), 1, "the same cores decode, which no crop reduces")
 	config.DetectFPS = 7
-	require.InDelta(t, 7, config.getCapacityFPS(machine, detector.PictureFormat{CPUTime: 9 * time.Millisecond}), 0)
+	require.InDelta(t, 7, getCapacity(9, true), 0)
 }
