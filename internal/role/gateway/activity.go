@@ -111,40 +111,60 @@ func (s *activityService) searchActivity(call *request, input *activityInput) (*
 	if input.Region != "" || input.Class != "" {
 		call.auditDetail = fmt.Sprintf("start=%.64q, end=%.64q, region=%.128q, class=%q", input.Start, input.End, input.Region, input.Class)
 	}
-	remaining, found := query.Interval, activity.Result{}
-	page := remaining
-	retained := s.listRetainedIntervals(&call.camera, clock.Interval{Start: page.Start, End: min(page.End, s.env.Clock.Now())})
-	if len(retained) > 0 {
-		query.Interval = clock.Interval{Start: retained[0].Start, End: retained[len(retained)-1].End}
-		if end := query.Interval.Start.Add(activity.MaxSearchDuration); end < query.Interval.End {
-			query.Interval.End, page.End = end, end
-		}
-		select {
-		case s.searchSlots <- struct{}{}:
-			defer func() { <-s.searchSlots }()
-		case <-call.Done():
-			return nil, newProblem(http.StatusServiceUnavailable, "this gateway runs %d other searches: retry, or use another gateway", maxSearchCount)
-		}
-		if found = s.reader.Search(call, query); call.Err() != nil {
-			return nil, call.Err()
-		}
+	select {
+	case s.searchSlots <- struct{}{}:
+		defer func() { <-s.searchSlots }()
+	case <-call.Done():
+		return nil, newProblem(http.StatusServiceUnavailable, "this gateway runs %d other searches: retry, or use another gateway", maxSearchCount)
 	}
-	joinDistance := time.Duration(input.JoinSeconds) * time.Second
-	matches := joinIntervals(intersectIntervals(found.Matches, retained), joinDistance)
-	unindexed := joinIntervals(clock.SubtractIntervals(page, intersectIntervals(found.Decided, retained)), joinDistance)
-	for _, list := range [][]clock.Interval{matches, unindexed} {
-		if len(list) > input.Limit {
-			page.End = min(page.End, list[input.Limit].Start)
-		}
-	}
+	page, err := s.searchPage(call, query, input.Limit, time.Duration(input.JoinSeconds)*time.Second)
 	result := api.Activity{
-		Items:     convertSlice(activity.ClipIntervals(matches, page), convertInterval),
-		Unindexed: convertSlice(activity.ClipIntervals(unindexed, page), convertInterval), UnreachableNodes: found.UnreachableNodes,
+		Items: convertSlice(page.matches, convertInterval), Unindexed: convertSlice(page.unindexed, convertInterval),
+		UnreachableNodes: page.unreachableNodes,
 	}
-	if page.End < remaining.End {
-		result.NextCursor = encodeCursor(call, page.End)
+	if page.end < query.Interval.End {
+		result.NextCursor = encodeCursor(call, page.end)
 	}
-	return replyWith(result)
+	return &jsonReply[api.Activity]{result}, err
+}
+
+// activityPage is the result of a search up to end.
+type activityPage struct {
+	matches, unindexed []clock.Interval
+	unreachableNodes   []string
+	end                clock.Time
+}
+
+// searchPage reads twice as many days in each round until a list has more than limit intervals, so that the pages of a busy
+// camera do not each read all the remaining days.
+func (s *activityService) searchPage(call *request, query activity.Query, limit int, joinDistance time.Duration) (page activityPage, _ error) {
+	whole, day := query.Interval, activity.KindSeconds.GetPeriod()
+	retained := s.listRetainedIntervals(&call.camera, clock.Interval{Start: whole.Start, End: min(whole.End, s.env.Clock.Now())})
+	page.end = whole.Start
+	for duration := day; page.end < whole.End && duration < activity.MaxSearchDuration && max(len(page.matches), len(page.unindexed)) <= limit; duration *= 2 {
+		round, found := clock.Interval{Start: page.end, End: whole.End}, activity.Result{}
+		if remaining := activity.ClipIntervals(retained, round); len(remaining) > 0 {
+			query.Interval = clock.Interval{Start: remaining[0].Start, End: remaining[len(remaining)-1].End}
+			if end := activity.MakeKey(query.Camera, activity.KindSeconds, query.Interval.Start).Start.Add(duration); end < query.Interval.End {
+				query.Interval.End, round.End = end, end
+			}
+			found = s.reader.Search(call, query)
+		}
+		page.matches = joinIntervals(append(page.matches, intersectIntervals(found.Matches, retained)...), joinDistance)
+		page.unindexed = joinIntervals(append(page.unindexed, clock.SubtractIntervals(round, intersectIntervals(found.Decided, retained))...), joinDistance)
+		if page.end = round.End; len(found.UnreachableNodes) > 0 {
+			page.unreachableNodes = found.UnreachableNodes
+			break // Another round could wait for them again.
+		}
+	}
+	for _, list := range [][]clock.Interval{page.matches, page.unindexed} {
+		if len(list) > limit {
+			page.end = min(page.end, list[limit].Start)
+		}
+	}
+	whole.End = page.end
+	page.matches, page.unindexed = activity.ClipIntervals(page.matches, whole), activity.ClipIntervals(page.unindexed, whole)
+	return page, call.Err()
 }
 
 // intersectIntervals takes and returns ordered, disjoint intervals.

@@ -114,6 +114,9 @@ func newFixtureOf(t testing.TB, authority *pki.Authority, options ...func(*Confi
 		env, config := f.control.NewEnv(t, name, cluster.RoleRecord), getDefaults[record.Config](t)
 		config.DiskQuota, config.DiskBandwidth, config.CommitInterval, config.RepairDelay = 256<<20, 1<<40, time.Millisecond,
 			time.Hour
+		if _, isBenchmark := t.(*testing.B); isBenchmark { // The search index gets 1% of each disk's free space.
+			config.DiskQuota, config.Disk = 0, []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()}
+		}
 		recordEnvs = append(recordEnvs, env)
 		f.stopRecord[name] = startTask(t, func(ctx context.Context) error {
 			defer env.Close()

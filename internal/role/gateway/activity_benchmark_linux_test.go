@@ -1,15 +1,19 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/activity"
 	"github.com/faircam/faircam/internal/api/apiclient"
@@ -17,12 +21,24 @@ import (
 	"github.com/faircam/faircam/internal/detector"
 )
 
+// evictIndex removes the index files of the benchmark's nodes from the page cache.
+func evictIndex(b *testing.B, directory string) {
+	paths, _ := filepath.Glob(filepath.Join(directory, "*/activity/*"))
+	require.NotEmpty(b, paths)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+	}
+}
+
 // BenchmarkSearch searches an index in which four people are somewhere else every second, day and night. That is 8 MB for a
-// camera-day, and up to 20,000 results. Each search reads all of its pages.
+// camera-day, and up to 20,000 results. Each search starts with a cold page cache, and reads all of its pages.
+// The temporary directory needs 30 GB of free space, of which it uses 1.5 GB.
 func BenchmarkSearch(b *testing.B) {
 	const stationSize, day, thumbnailSize = 80, 24 * time.Hour, 4000
 	f := newFixture(b)
-	batch := newCameraBatch(stationSize)
+	batch, directory := newCameraBatch(stationSize), filepath.Dir(b.TempDir())
 	_, err := f.client.PutCameras(b.Context(), batch)
 	require.NoError(b, err)
 	start, indexer, watched := roundUpToSecond(f.getTime()), f.startIndexer(), activity.MakeZoneGrid(nil)
@@ -68,6 +84,9 @@ func BenchmarkSearch(b *testing.B) {
 			var durations []time.Duration
 			itemCounts := make([]int, test.cameraCount)
 			for b.Loop() {
+				b.StopTimer()
+				evictIndex(b, directory)
+				b.StartTimer()
 				var group errgroup.Group
 				group.SetLimit(8) // as in `faircam search`
 				began := time.Now()
