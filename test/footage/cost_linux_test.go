@@ -17,6 +17,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/base/measure"
+	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector/inference"
 	"github.com/faircam/faircam/internal/detector/inference/onnx"
@@ -64,6 +65,9 @@ func listChildren(parent int) (ids []int) {
 // readParts returns the usage of the decoders, of the capture node itself, and of the detect node with its model.
 func (r *rig) readParts() [3]usage {
 	capture, detect := r.ListNodes(cluster.RoleCapture)[0].PID(), r.ListNodes(cluster.RoleDetect)[0].PID()
+	if capture == detect { // The model then counts with the decoders, and the detect node with the capture node.
+		return [3]usage{readUsage(listChildren(capture)...), readUsage(capture)}
+	}
 	return [3]usage{
 		readUsage(listChildren(capture)...), readUsage(capture), readUsage(append(listChildren(detect), detect)...),
 	}
@@ -88,6 +92,7 @@ type costCase struct {
 var costCases = []costCase{
 	{"empty", "inference", "vacant", campusZone},
 	{"typical", "inference", "cbr", campusZone},
+	{"typical-one-process", "inference", "cbr", campusZone},
 	{"typical-h265", "inference", "h265", campusZone},
 	{"typical-5fps", "inference", "5fps-200k", campusZone},
 	{"crowded", "inference", "cbr", makeRectangle(0, 0.3, 1, 0.7)},
@@ -98,7 +103,16 @@ var costCases = []costCase{
 
 func measureCost(t *testing.T, clips *library, measured costCase) {
 	frames := clips.readScenes(t, measured.clip)[measured.clip]
-	r := startRig(t, clips, buildNodes(1), measured.detector == "inference")
+	nodes := buildNodes(1)
+	if strings.HasSuffix(measured.name, "-one-process") {
+		for index, spec := range nodes {
+			if spec.Role == cluster.RoleCapture || spec.Role == cluster.RoleDetect {
+				nodes[index].Machine = "analysis"
+			}
+		}
+		launcher.ShareProcesses(nodes)
+	}
+	r := startRig(t, clips, nodes, measured.detector == "inference")
 	for index := range cameraCount {
 		id := fmt.Sprint("camera-", index)
 		r.putCamera(id, measured.detector, r.server.addStream(id, frames, index*len(frames)/cameraCount),

@@ -56,6 +56,10 @@ func newLibrary(t *testing.T) *library {
 				"-i", l.getPath(next.getBase()), "-i", l.getBackground())
 		})
 	}
+	l.addFile(t, "main.mp4", func(path string) {
+		encodeClip(path, "scale=1280:720,"+noisy, constantBitrate+" -preset ultrafast -b:v 4000k -maxrate 4000k -bufsize 4000k "+commonOptions,
+			"-i", l.getPath("campus"))
+	})
 	for name, clip := range listCrossings() {
 		l.addFile(t, name+".mp4", func(path string) { clip.encodeClip(t, l, path) })
 	}

@@ -88,6 +88,14 @@ func listCPUs(t *testing.T) (cpus []string) {
 	return cpus
 }
 
+// readMachineCPUTime returns that of the capture nodes' processes, with the nodes that they host and their children.
+func (r *rig) readMachineCPUTime() (total time.Duration) {
+	for _, node := range r.ListNodes(cluster.RoleCapture) {
+		total += readUsage(append(listChildren(node.PID()), node.PID())...).cpuTime
+	}
+	return total
+}
+
 // TestTrainOnEveryCamera is the worst case of one machine of four cores that captures and detects. It has as many cameras
 // as admission allows, a train passes each all the time, and a person enters every zone within 10 s.
 func TestTrainOnEveryCamera(t *testing.T) {
@@ -108,14 +116,10 @@ func TestTrainOnEveryCamera(t *testing.T) {
 	r := startRig(t, clips, nodes, true)
 	count, refusal := r.admitUntilRefused(r.addRushStreams("train-", frames))
 	assert.GreaterOrEqual(t, count, minCamerasPerCore*coreCount)
-	readCPUTime := func() time.Duration {
-		id := r.ListNodes(cluster.RoleCapture)[0].PID()
-		return readUsage(append(listChildren(id), id)...).cpuTime
-	}
-	clipStart, start, before := r.startClips(), time.Now(), readCPUTime()
+	clipStart, start, before := r.startClips(), time.Now(), r.readMachineCPUTime()
 	analyzedBefore, _ := r.countFrames()
 	observations := r.observeFeed(rushDuration, clipStart)
-	cpuTime, elapsed := readCPUTime()-before, time.Since(start).Seconds()
+	cpuTime, elapsed := r.readMachineCPUTime()-before, time.Since(start).Seconds()
 	analyzedCount, _ := r.countFrames()
 	fmt.Printf("%.1f cameras/core at %.1f samples/s use %.2f of %d cores: %s\n%v\n", float64(count)/coreCount,
 		(analyzedCount-analyzedBefore)/elapsed/float64(count), cpuTime.Seconds()/elapsed, coreCount,
@@ -125,26 +129,44 @@ func TestTrainOnEveryCamera(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(status.Problems, func(problem api.Health) bool { return problem.Kind == "detection_overload" }))
 }
 
-// TestNamedFailures records, decodes and runs the model on four converged machines. While the people enter, an eighth of
-// the cameras returns from an outage at once, a disk takes 2 s to sync, some feeds stall and a detect node hangs.
+// TestNamedFailures is the scenario of the sizing guide. Four converged machines of two cores record 4 Mbit/s, decode and run
+// the model. While the people enter, an eighth of the cameras returns from an outage at once, a disk takes 2 s to sync, some
+// feeds stall and a detect node hangs.
 func TestNamedFailures(t *testing.T) {
-	const healthyCount, vanishingCount, stallingCount, maxLag = 100, 15, 5, 5 * time.Second
-	clips, ctx := newLibrary(t), t.Context()
-	frames := clips.readScenes(t, "cbr")["cbr"]
-	r := startRig(t, clips, launcher.NodeCounts{Control: 1, Machines: 4, Gateway: 1}.BuildSpecs(), true)
-	healthy, vanishing, stalling := r.addRushStreams("healthy-", frames), r.addRushStreams("vanishing-", frames), r.addRushStreams("stalling-", frames)
-	for index := range healthyCount + vanishingCount + stallingCount {
-		urls := healthy
-		if index >= healthyCount+vanishingCount {
-			urls = stalling
-		} else if index >= healthyCount {
-			urls = vanishing
-		}
-		url := urls[index%spreadSeconds]
-		_, err := r.API.PutCamera(ctx, getRushID(index), api.CameraSpec{MainURL: url, SubURL: url, BitrateMbps: 1.5, Zones: []api.Zone{campusZone}})
-		require.NoError(t, err)
+	const machineCount, coreCount, maxLag = 4, 2, 5 * time.Second
+	const healthyCount, vanishingCount, stallingCount = 120, 18, 6
+	clips, cpus, ctx := newLibrary(t), listCPUs(t), t.Context()
+	if len(cpus) < 2*machineCount*coreCount {
+		t.Skipf("the machines, the other nodes and the cameras need %d CPUs", 2*machineCount*coreCount)
 	}
-	start := r.startClips()
+	frames, nodes := clips.readScenes(t, "cbr", "main"), launcher.NodeCounts{Control: 1, Machines: machineCount, Gateway: 1}.BuildSpecs()
+	machineCPUs := map[string][]string{}
+	for index := range nodes {
+		spec, allowed := &nodes[index], cpus[machineCount*coreCount:]
+		if spec.Role != cluster.RoleControl && spec.Role != cluster.RoleGateway {
+			if machineCPUs[spec.Machine] == nil {
+				machineCPUs[spec.Machine] = cpus[len(machineCPUs)*coreCount:][:coreCount]
+			}
+			allowed = machineCPUs[spec.Machine]
+		}
+		if spec.Role == cluster.RoleRecord { // The nodes share a disk, whose measured rate admission would divide.
+			spec.Args = append(spec.Args, "--disk-bandwidth=100MB")
+		}
+		spec.CommandPrefix = []string{"taskset", "-c", strings.Join(allowed, ",")}
+	}
+	r := startRig(t, clips, nodes, true)
+	for first, group := 0, 0; group < 3; group++ {
+		prefix, count := []string{"healthy-", "vanishing-", "stalling-"}[group], []int{healthyCount, vanishingCount, stallingCount}[group]
+		mainURLs, subURLs := r.addRushStreams(prefix+"main-", frames["main"]), r.addRushStreams(prefix, frames["cbr"])
+		for index := first; index < first+count; index++ {
+			_, err := r.API.PutCamera(ctx, getRushID(index), api.CameraSpec{
+				MainURL: mainURLs[index%spreadSeconds], SubURL: subURLs[index%spreadSeconds], BitrateMbps: 4.2, Zones: []api.Zone{campusZone},
+			})
+			require.NoError(t, err)
+		}
+		first += count
+	}
+	start, before := r.startClips(), r.readMachineCPUTime()
 	var worstLag float64
 	var faults sync.WaitGroup
 	faults.Go(func() {
@@ -167,7 +189,10 @@ func TestNamedFailures(t *testing.T) {
 	})
 	observations := r.observeFeed(rushDuration, start)
 	faults.Wait()
-	fmt.Printf("%s; recording lag at most %.0f ms\n", checkRushAlerts(t, healthyCount, observations), worstLag)
+	const totalCount = healthyCount + vanishingCount + stallingCount
+	fmt.Printf("%d cameras use %.2f of %d cores: %s; recording lag at most %.0f ms\n", totalCount,
+		(r.readMachineCPUTime()-before).Seconds()/time.Since(start).Seconds(), machineCount*coreCount,
+		checkRushAlerts(t, healthyCount, observations), worstLag)
 	assert.Less(t, worstLag, float64(maxLag.Milliseconds()))
 	for index := range healthyCount + vanishingCount {
 		gaps, err := r.API.ListGaps(ctx, getRushID(index), start.Add(time.Second), start.Add(rushDuration-maxLag))

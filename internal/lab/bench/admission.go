@@ -31,7 +31,7 @@ func (c *simulatedCamera) buildSpec() api.CameraSpec {
 	spec := api.CameraSpec{
 		MainURL: c.info.MainURL, SubURL: c.info.SubURL, Name: cameraName, Site: c.Site, BitrateMbps: c.BitrateMbps,
 		Username: c.Class.Behavior.Username, Password: &c.Class.Behavior.Password,
-		Priority: string(c.Class.Priority), Detector: string(cluster.DetectorSynthetic),
+		Priority: string(c.Class.Priority), Detector: string(c.Class.Detector),
 	}
 	if c.Class.RecordOnly {
 		spec.SubURL = ""

@@ -81,6 +81,8 @@ type Class struct {
 	GOP              time.Duration    `yaml:"gop"`
 	KeyframeRatio    float64          `yaml:"keyframe_ratio"`
 	Priority         cluster.Priority `yaml:"priority"`
+	// Detector is synthetic, or one that decodes the substream. inference needs a model on the detect nodes.
+	Detector cluster.Detector `yaml:"detector"`
 	// IntrusionInterval is the mean time between the onsets of one camera's intrusions.
 	IntrusionInterval time.Duration `yaml:"intrusion_interval"`
 	IntrusionDuration time.Duration `yaml:"intrusion_duration"`
@@ -197,6 +199,7 @@ func (c *Class) setDefaults(index int) {
 	setDefault(&c.GOP, time.Second)
 	setDefault(&c.KeyframeRatio, 15)
 	setDefault(&c.Priority, cluster.PriorityNormal)
+	setDefault(&c.Detector, cluster.DetectorSynthetic)
 	setDefault(&c.IntrusionInterval, 30*time.Second)
 	setDefault(&c.IntrusionDuration, 2*time.Second)
 }

@@ -124,6 +124,7 @@ func checkClass(l *errorList, prefix string, c Class) {
 	checkRange(l, prefix+"gop", c.GOP, 200*time.Millisecond, time.Minute)
 	checkRange(l, prefix+"keyframe_ratio", c.KeyframeRatio, 1, 100)
 	checkChoice(l, prefix+"priority", c.Priority, cluster.PriorityNormal, cluster.PriorityHigh, cluster.PriorityCritical)
+	checkChoice(l, prefix+"detector", c.Detector, cluster.DetectorSynthetic, cluster.DetectorMotion, cluster.DetectorInference)
 	checkRange(l, prefix+"intrusion_duration", c.IntrusionDuration, 400*time.Millisecond, time.Hour)
 	checkRange(l, prefix+"intrusion_interval", c.IntrusionInterval, c.IntrusionDuration+simulator.MinIntrusionGap,
 		maxDuration)
