@@ -37,11 +37,12 @@ type pendingRequest struct {
 // leader is the writer and the failure detector that run on the raft leader.
 type leader struct {
 	*server
-	replica      *replica
-	monitor      *monitor
-	requests     chan *pendingRequest
-	dryRunSlot   *semaphore.Weighted
-	sharedStatus sharedStatus
+	replica       *replica
+	monitor       *monitor
+	requests      chan *pendingRequest
+	dryRunSlot    *semaphore.Weighted
+	sharedStatus  sharedStatus
+	repairTargets sharedRepairTargets
 
 	// Only the writer's goroutine uses these.
 	controller     *controller
@@ -99,6 +100,10 @@ func (l *leader) submitRequest(ctx context.Context, request *controlclient.Reque
 		return l.executeLargeDryRun(ctx, request)
 	} else if request.GetStatus && request.AcceptsSharedStatus {
 		return l.getSharedStatus(ctx, request)
+	} else if request.FetchRepairTargets && len(l.replica.published.Load().nodes) >= minSharedTargetCount {
+		return l.repairTargets.getResponse(func() controlclient.Response {
+			return l.waitForBatch(&pendingRequest{ctx: ctx, request: request})
+		})
 	}
 	return l.waitForBatch(&pendingRequest{ctx: ctx, request: request})
 }

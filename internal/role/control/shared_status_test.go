@@ -43,3 +43,20 @@ func TestPollsOfManyGatewaysShareOneSmallStatus(t *testing.T) {
 		require.NotNil(t, shared.getResponse(readStatus).Err, "a deposed leader does not repeat an expired status")
 	})
 }
+
+func TestRecordNodesOfALargeClusterShareTheRepairTargets(t *testing.T) {
+	for targetCount, expectedReadCount := range map[int]int{minSharedTargetCount - 1: 100, minSharedTargetCount: 2} {
+		clocktest.Run(t, func(t *testing.T) {
+			var shared sharedRepairTargets
+			readCount := 0
+			for range 100 {
+				require.Len(t, shared.getResponse(func() controlclient.Response {
+					readCount++
+					return controlclient.Response{RepairTargets: make([]cluster.RepairTarget, targetCount)}
+				}).RepairTargets, targetCount)
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.Equal(t, expectedReadCount, readCount)
+		})
+	}
+}
