@@ -34,9 +34,10 @@ type commandLine struct {
 	Status cli.StatusCommand `cmd:"" group:"Operation" help:"Show the cluster's health, load, storage and repair."`
 	Camera cli.CameraCommand `cmd:"" group:"Operation" help:"Add, inspect, probe, import and remove cameras."`
 	Model  cli.ModelCommand  `cmd:"" group:"Operation" help:"Set the person model of the inference detector."`
-	Site   cli.SiteCommand   `cmd:"" group:"Operation" help:"List sites and set their time zones."`
+	Site   cli.SiteCommand   `cmd:"" group:"Operation" help:"List sites, and set their time zones and escalation limits."`
 	Cell   cli.CellCommand   `cmd:"" group:"Operation" help:"Enroll the clusters of stations at a hub."`
 	Alert  cli.AlertCommand  `cmd:"" group:"Operation" aliases:"alerts" help:"List, watch, acknowledge and resolve alerts."`
+	Report cli.ReportCommand `cmd:"" group:"Operation" help:"Show availability, response times and false alarms."`
 	Output cli.OutputCommand `cmd:"" group:"Operation" help:"Send events to webhooks and MQTT brokers."`
 	User   cli.UserCommand   `cmd:"" group:"Operation" help:"Manage users."`
 	Group  cli.GroupCommand  `cmd:"" group:"Operation" help:"Give the groups of single sign-on their roles."`

@@ -6,6 +6,7 @@ import "time"
 const (
 	EventAlert       = "alert"        // Alert
 	EventAlertUpdate = "alert_update" // AlertUpdate
+	EventEscalation  = "escalation"   // Escalation
 	EventSegment     = "segment"      // Segment
 	EventGap         = "gap"          // Gap
 	EventHealth      = "health"       // Health
@@ -50,6 +51,9 @@ type Alert struct {
 
 	PossiblySameAs []string `json:"possibly_same_as,omitempty" doc:"IDs of another analyzer's alerts at this position, where one of the two did not see the entry. Each can be another person, and has its own state."`
 
+	EscalatedAt *time.Time `json:"escalated_at,omitempty" doc:"When the alert exceeded its site's escalate_after_seconds."`
+	FalseAlarm  bool       `json:"false_alarm,omitempty" doc:"It was resolved as false, and not reopened since."`
+
 	TimeErrorMillis int64 `json:"time_error_ms,omitempty" doc:"The frame was captured at capture_time, or up to this many milliseconds earlier. Absent if unknown."`
 }
 
@@ -63,6 +67,7 @@ type AlertUpdate struct {
 	State       string    `json:"state" enum:"open,acknowledged,resolved"`
 	ReopenCount int       `json:"reopen_count" doc:"How often the alert had been reopened, including by this update."`
 	Note        string    `json:"note,omitempty"`
+	FalseAlarm  bool      `json:"false_alarm,omitempty"`
 	User        string    `json:"user"`
 	Time        time.Time `json:"time"`
 }
@@ -70,6 +75,7 @@ type AlertUpdate struct {
 // AlertNote is the body of POST /alerts/{alert_id}/acknowledge, /resolve and /reopen.
 type AlertNote struct {
 	Note           string `json:"note,omitempty" maxLength:"2000"`
+	FalseAlarm     bool   `json:"false_alarm,omitempty" doc:"Only to resolve: nothing had entered the zone."`
 	IdempotencyKey string `json:"idempotency_key,omitempty" maxLength:"64" doc:"A repeated request with the same key stores no second update."`
 }
 

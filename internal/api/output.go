@@ -8,7 +8,7 @@ import (
 // OutputSpec is the body of PUT /outputs/{name}.
 type OutputSpec struct {
 	URL           string   `json:"url" maxLength:"2048" doc:"http:// or https:// for a webhook; mqtt:// or mqtts:// for a broker, with the topic prefix as its path."`
-	Types         []string `json:"types,omitempty" maxItems:"4" doc:"From alert, alert_update, gap and health. Default: alert."`
+	Types         []string `json:"types,omitempty" maxItems:"5" doc:"From alert, alert_update, escalation, gap and health. Default: alert."`
 	Sites         []string `json:"sites,omitempty" maxItems:"250" doc:"Default: every site."`
 	Username      string   `json:"username,omitempty" maxLength:"256" doc:"For the broker, or for HTTP Basic authentication."`
 	Password      *string  `json:"password,omitempty" maxLength:"4096" writeOnly:"true" doc:"When omitted, the stored one is kept for the same username, scheme and host."`

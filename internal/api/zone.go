@@ -24,9 +24,10 @@ type ArmedPeriod struct {
 
 // Site is a group of cameras, such as a station.
 type Site struct {
-	Name        string `json:"name" readOnly:"true"`
-	TimeZone    string `json:"time_zone" doc:"IANA name, such as Asia/Jakarta. Zone schedules use it. Empty until it is set."`
-	CameraCount int    `json:"camera_count" readOnly:"true"`
+	Name                 string `json:"name" readOnly:"true"`
+	TimeZone             string `json:"time_zone" required:"false" doc:"IANA name, such as Asia/Jakarta. Zone schedules use it. Empty until it is set, or to keep it."`
+	EscalateAfterSeconds *int   `json:"escalate_after_seconds,omitempty" minimum:"0" maximum:"86400" doc:"An alert that is still open after this time raises an escalation. 0 removes the limit, and omitting it keeps it."`
+	CameraCount          int    `json:"camera_count" readOnly:"true"`
 }
 
 // HealthCameraBlind is the Health.Kind of cameras that cannot see an intrusion.

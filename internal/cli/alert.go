@@ -115,9 +115,15 @@ func (c *alertAcknowledgeCommand) Run(ctx context.Context, s *Session) error {
 	return c.sendUpdate(ctx, s, s.AcknowledgeAlert)
 }
 
-type alertResolveCommand struct{ AlertUpdate }
+type alertResolveCommand struct {
+	AlertUpdate
+	FalseAlarm bool `help:"Nothing had entered the zone. 'faircam report false-alarms' counts these."`
+}
 
 func (c *alertResolveCommand) Run(ctx context.Context, s *Session) error {
+	if c.FalseAlarm {
+		return c.sendUpdate(ctx, s, s.ResolveFalseAlarm)
+	}
 	return c.sendUpdate(ctx, s, s.ResolveAlert)
 }
 

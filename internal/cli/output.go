@@ -32,7 +32,7 @@ type OutputArgument struct {
 type outputAddCommand struct {
 	OutputArgument
 	Receiver string   `arg:"" help:"http(s)://HOST/PATH of a webhook, or mqtt(s)://HOST:PORT/TOPIC_PREFIX of a broker."`
-	Type     []string `help:"Event types, from alert, alert_update, gap and health. Default: alert."`
+	Type     []string `help:"Event types, from alert, alert_update, escalation, gap and health. Default: alert."`
 	Site     []string `xor:"sites" sep:"none" help:"Only this site's events. Repeat it for several."`
 	AllSites bool     `xor:"sites" help:"Remove the site limit."`
 	Username *string  `help:"For the broker, or for HTTP Basic authentication."`

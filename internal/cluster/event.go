@@ -19,6 +19,9 @@ const (
 	EventHealth      EventType = "health"  // uses Data; not stored
 	EventAudit       EventType = "audit"   // uses Data; stored, but not on the feed
 	EventRefusal     EventType = "refusal" // an event that an output refused; uses Data; stored, but not on the feed
+	// EventEscalation and EventAvailability use Data, and exist since FormatVersion3. The latter is not on the feed.
+	EventEscalation   EventType = "escalation"
+	EventAvailability EventType = "availability"
 	// EventCellAudit is a copy of an audit entry that a cell keeps for its hub. Only the hub's stream reads it.
 	EventCellAudit EventType = "cell_audit"
 	EventAnalysis  EventType = "analysis" // a capture node's analysis progress; uses Data; not stored
@@ -26,12 +29,12 @@ const (
 
 // IsStored reports whether events of this type are kept on record nodes.
 func (t EventType) IsStored() bool {
-	return t.IsResumable() || t == EventAudit || t == EventRefusal
+	return t.IsResumable() || t == EventAudit || t == EventRefusal || t == EventAvailability
 }
 
 // IsResumable reports whether a feed cursor replays events of this type.
 func (t EventType) IsResumable() bool {
-	return t == EventAlert || t == EventAlertUpdate || t == EventGap || t == EventCellAudit
+	return t == EventAlert || t == EventAlertUpdate || t == EventGap || t == EventCellAudit || t == EventEscalation
 }
 
 // Event is an immutable fact. Type, Camera and ID identify it, so storing it twice has no effect.

@@ -115,13 +115,13 @@ const day = 24 * time.Hour
 const (
 	// minEventRetention applies to alerts, their updates and gap causes however short video retention is.
 	minEventRetention = 30 * day
-	// longEventRetention applies to audit entries, and to all events when only the disks bound the video.
+	// longEventRetention applies to audit entries and availability, and to all events when only the disks bound the video.
 	longEventRetention = 400 * day
 )
 
 // ComputeEventRetention returns how long events of a type are kept, given the video retention.
 func ComputeEventRetention(eventType EventType, videoRetention time.Duration) time.Duration {
-	if eventType == EventAudit || videoRetention == 0 {
+	if eventType == EventAudit || eventType == EventAvailability || videoRetention == 0 {
 		return max(longEventRetention, videoRetention+day)
 	}
 	return max(minEventRetention, videoRetention+day)

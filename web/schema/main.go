@@ -17,7 +17,8 @@ import (
 var rootTypes = []any{
 	api.Activity{},
 	api.AuditEntry{}, api.Camera{}, api.CameraSpec{}, api.Cell{}, api.Coverage{}, api.FeedState{}, api.Layout{}, api.Loss{},
-	api.Output{}, api.OutputRefusal{}, api.ProbeResult{}, api.Retention{}, api.Session{}, api.Site{}, api.Status{},
+	api.Output{}, api.OutputRefusal{}, api.ProbeResult{}, api.Retention{}, api.Session{},
+	api.Availability{}, api.Escalation{}, api.ResponseSummary{}, api.Site{}, api.Status{},
 	api.StatusSample{}, api.Timeline{}, api.Token{}, api.UnreachableVideo{}, api.User{},
 	api.Authorization{}, api.AuthorizationCode{}, api.Group{}, api.IdentityProvider{},
 	api.PTZCommand{}, api.PTZState{}, api.SubstreamSettings{},

@@ -233,3 +233,11 @@ func formatList[T any](items []T) string {
 	data, _ := json.Marshal(items) // the items were decoded from JSON
 	return string(data)
 }
+
+// EscapeFormula returns text in a form that a spreadsheet does not evaluate.
+func EscapeFormula(text string) string {
+	if formulaPrefix.MatchString(text) {
+		return "'" + text
+	}
+	return text
+}

@@ -23,7 +23,7 @@ const (
 
 var expiringTypes = []cluster.EventType{
 	cluster.EventAlert, cluster.EventAlertUpdate, cluster.EventGap, cluster.EventAudit, cluster.EventRefusal,
-	cluster.EventCellAudit,
+	cluster.EventCellAudit, cluster.EventEscalation, cluster.EventAvailability,
 }
 
 // expiry is where the next pass continues. Only one goroutine uses it.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,19 +27,23 @@ func (s *alertService) joinUpdates(ctx context.Context, events []cluster.Event) 
 	if err != nil {
 		return nil, err
 	}
-	return convertSlice(events, func(event cluster.Event) api.Alert {
+	alerts := convertSlice(events, func(event cluster.Event) api.Alert {
 		alert, state := s.convertAlert(&event), set.GetState(&event)
 		alert.State, alert.ReopenCount, alert.Updates = state.State, state.ReopenCount, state.Updates
 		alert.PossiblySameAs = event.Alert.AppendPossibleMatch(state.PositionMatchIDs)
 		for _, match := range state.Matches {
 			alert.SameAs = append(alert.SameAs, match.ID)
 		}
+		alert.FalseAlarm = slices.ContainsFunc(state.Updates, func(update api.AlertUpdate) bool {
+			return update.FalseAlarm && update.ReopenCount == state.ReopenCount
+		})
 		return alert
-	}), nil
+	})
+	return alerts, s.markEscalations(ctx, selectMatchWindows(events, 1), alerts)
 }
 
-// readAlertSet reads the alerts and updates that are up to hopCount matches away from events.
-func (s *alertService) readAlertSet(ctx context.Context, events []cluster.Event, hopCount int) (*eventlog.AlertSet, error) {
+// selectMatchWindows selects the events that are up to hopCount matches away from events, which is not empty.
+func selectMatchWindows(events []cluster.Event, hopCount int) eventlog.ListOptions {
 	options := eventlog.ListOptions{CameraWindows: map[string][]clock.Interval{}}
 	keys := convertSlice(events, func(event cluster.Event) eventlog.Key { return eventlog.GetKey(&event) })
 	slices.SortFunc(keys, func(a, b eventlog.Key) int { return cmp.Compare(a.Time, b.Time) })
@@ -52,6 +57,12 @@ func (s *alertService) readAlertSet(ctx context.Context, events []cluster.Event,
 		}
 		options.CameraWindows[key.Camera], options.Interval.End = append(windows, window), window.End
 	}
+	return options
+}
+
+// readAlertSet reads the alerts and updates that are up to hopCount matches away from events.
+func (s *alertService) readAlertSet(ctx context.Context, events []cluster.Event, hopCount int) (*eventlog.AlertSet, error) {
+	options := selectMatchWindows(events, hopCount)
 	var alerts, updates []cluster.Event
 	group, ctx := errgroup.WithContext(ctx)
 	for eventType, result := range map[cluster.EventType]*[]cluster.Event{
@@ -82,7 +93,12 @@ func (s *alertService) updateAlert(call *request, input *updateAlertInput, state
 		return nil, err
 	}
 	body := *cmp.Or(input.Body, &api.AlertNote{})
-	call.auditDetail = body.Note
+	if call.auditDetail = body.Note; body.FalseAlarm {
+		if state != api.AlertResolved {
+			return nil, newFieldProblem("body.false_alarm", true, "only a resolution marks a false alarm: use /resolve, or omit it")
+		}
+		call.auditDetail = strings.TrimSpace("false_alarm " + body.Note)
+	}
 	set, err := s.readAlertSet(call, []cluster.Event{alert}, 2)
 	if err != nil {
 		return nil, err
@@ -119,7 +135,7 @@ func (s *alertService) buildUpdate(call *request, set *eventlog.AlertSet, covere
 	alert, current := &covered[0], set.GetState(&covered[0])
 	update = api.AlertUpdate{
 		AlertID: alert.ID, Camera: alert.Camera, State: state, Note: body.Note, User: call.principal.Name,
-		Time: s.env.Clock.Now().Std(),
+		Time: s.env.Clock.Now().Std(), FalseAlarm: body.FalseAlarm,
 	}
 	for index := range covered {
 		if index > 0 {
@@ -134,6 +150,9 @@ func (s *alertService) buildUpdate(call *request, set *eventlog.AlertSet, covere
 		update.ReopenCount++
 	}
 	key := cmp.Or(body.IdempotencyKey, fmt.Sprintf("%d %s", update.ReopenCount, update.Note))
+	if body.FalseAlarm {
+		key = "false_alarm " + key
+	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", alert.ID, update.User, state, key))
 	update.ID = fmt.Sprintf("%x", digest[:16])
 	for _, earlier := range current.Updates {

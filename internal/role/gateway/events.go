@@ -17,7 +17,7 @@ import (
 const eventSendBufferSize = 64 << 10
 
 var defaultEventTypes = []cluster.EventType{
-	cluster.EventAlert, cluster.EventAlertUpdate, cluster.EventSegment, cluster.EventGap, cluster.EventHealth,
+	cluster.EventAlert, cluster.EventAlertUpdate, cluster.EventEscalation, cluster.EventSegment, cluster.EventGap, cluster.EventHealth,
 }
 
 // feedService encodes live events and streams them to consumers.
@@ -45,7 +45,7 @@ func (s *feedService) addRoutes(routes *router) {
 
 type streamEventsInput struct {
 	CameraFilter
-	Type        string `query:"type" doc:"Separated by commas: alert, alert_update, segment, gap, health, analysis. Default: all except analysis."`
+	Type        string `query:"type" doc:"Separated by commas: alert, alert_update, escalation, segment, gap, health, analysis. Default: all except analysis."`
 	LastEventID string `header:"Last-Event-ID" doc:"The id of the last event received, from any gateway."`
 	Cursor      string `query:"cursor" doc:"Last-Event-ID for clients that cannot set a header. The header has precedence."`
 	State       bool   `query:"state" doc:"Also send a state event with complete, role and sites, at the start and at each change."`
@@ -106,7 +106,7 @@ func parseEventTypes(call *request) ([]cluster.EventType, error) {
 		switch {
 		case eventType != cluster.EventAnalysis && !slices.Contains(defaultEventTypes, eventType):
 			return nil, newFieldProblem("query.type", string(eventType),
-				"use alert, alert_update, segment, gap, health or analysis")
+				"use alert, alert_update, escalation, segment, gap, health or analysis")
 		case eventType == cluster.EventAnalysis && !call.principal.HasAllSites():
 			return nil, newProblem(http.StatusForbidden,
 				"type analysis names the cameras of every site, and %s is limited to sites %q: omit it",

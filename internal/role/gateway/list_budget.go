@@ -56,6 +56,7 @@ func (l *listLimiter) releaseLists(call *request) {
 	if call.listSlotCount > 0 {
 		l.listSlots.releaseSlots(call.getClientKey(), call.listSlotCount)
 	}
+	call.listedItemCount, call.listSlotCount = 0, 0
 }
 
 func newListBudgetProblem() error {

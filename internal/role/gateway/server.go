@@ -64,6 +64,7 @@ func newServer(env *node.Env, config Config, services dependencies) (*server, er
 	s.buildRecordings()
 	s.buildAdministration()
 	s.buildAnnouncer()
+	s.buildReports()
 	if err := s.buildCells(); err != nil {
 		return nil, err
 	}

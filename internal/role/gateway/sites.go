@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/escalation"
 )
 
 func (s *cameraService) addSiteRoutes(routes *router) {
@@ -22,11 +24,11 @@ func (s *cameraService) addSiteRoutes(routes *router) {
 	}, s.listSites)
 	addRoute(routes, route{
 		id: "put_site", method: http.MethodPut, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,
-		summary: "Set the time zone of a site's zone schedules",
+		summary: "Set a site's time zone, or the time after which its open alerts escalate",
 	}, s.putSite)
 	addRoute(routes, route{
 		id: "delete_site", method: http.MethodDelete, path: "/sites/{name}", role: auth.RoleAdmin, needsAllSites: true,
-		summary: "Remove a site's time zone; its cameras stay",
+		summary: "Remove a site's time zone and escalation limit; its cameras stay",
 	}, s.deleteSite)
 }
 
@@ -51,7 +53,7 @@ func (s *cameraService) listSites(call *request, input *PartialQuery) (*jsonRepl
 			page.UnreachableCells = append(page.UnreachableCells, name)
 		}
 		for _, site := range cellSites {
-			site.CameraCount += sites[site.Name].CameraCount
+			site.CameraCount, site.EscalateAfterSeconds = site.CameraCount+sites[site.Name].CameraCount, sites[site.Name].EscalateAfterSeconds
 			sites[site.Name] = site // The cell's time zone is the one that its schedules use.
 		}
 	}
@@ -74,23 +76,59 @@ func (s *cameraService) collectSites() map[string]api.Site {
 			sites[name] = api.Site{Name: name, TimeZone: sites[name].TimeZone, CameraCount: sites[name].CameraCount + 1}
 		}
 	}
+	for name, seconds := range escalation.ListLimits(s.control) {
+		site := sites[name]
+		site.Name, site.EscalateAfterSeconds = name, &seconds
+		sites[name] = site
+	}
 	return sites
 }
 
 func (s *cameraService) putSite(call *request, input *putSiteInput) (*jsonReply[api.Site], error) {
 	name, zoneName := strings.TrimSpace(input.Name), strings.TrimSpace(input.Body.TimeZone)
 	location, err := time.LoadLocation(zoneName)
+	limit := input.Body.EscalateAfterSeconds
 	// These names load, but mean UTC or the time zone of whichever machine loads them.
-	if err != nil || slices.Contains([]string{"", "Local", "localtime", "posixrules"}, zoneName) {
+	if err != nil || slices.Contains([]string{"Local", "localtime", "posixrules"}, zoneName) || zoneName == "" && limit == nil {
 		return nil, newFieldProblem("body.time_zone", input.Body.TimeZone, "use an IANA name, such as Asia/Jakarta or UTC")
 	}
-	call.auditDetail = "time_zone=" + zoneName
-	if err := s.control.SetSiteLocation(call, name, location); err != nil {
-		return nil, err
+	if limit != nil {
+		call.auditDetail = fmt.Sprint("escalate_after_seconds=", *limit)
+		if err := s.setEscalationLimit(call, name, *limit); err != nil {
+			return nil, err
+		}
+	}
+	if zoneName != "" {
+		call.auditDetail = strings.TrimSpace("time_zone=" + zoneName + " " + call.auditDetail)
+		if err := s.control.SetSiteLocation(call, name, location); err != nil {
+			return nil, err
+		}
 	}
 	cellCameraCount, err := s.changeSiteInCells(call, name, input.Body)
-	site := api.Site{Name: name, TimeZone: zoneName, CameraCount: s.collectSites()[name].CameraCount + cellCameraCount}
+	site := s.collectSites()[name]
+	site.Name, site.CameraCount = name, site.CameraCount+cellCameraCount
 	return &jsonReply[api.Site]{Body: site}, err
+}
+
+func (s *cameraService) setEscalationLimit(call *request, site string, seconds int) error {
+	if seconds == 0 {
+		if err := s.control.SyncView(call); err != nil {
+			return err
+		}
+		return s.deleteEscalationLimit(call, site)
+	} else if err := s.control.RequireClusterVersion(cluster.FormatVersion3, "escalate_after_seconds"); err != nil {
+		return err
+	}
+	_, err := s.control.PutDocument(call, escalation.LimitKind, site, strconv.AppendInt(nil, int64(seconds), 10), controlclient.AnyRevision)
+	return err
+}
+
+// deleteEscalationLimit requires a current view.
+func (s *cameraService) deleteEscalationLimit(call *request, site string) error {
+	if _, exists := s.control.GetDocument(escalation.LimitKind, site); !exists {
+		return nil
+	}
+	return s.control.DeleteDocument(call, escalation.LimitKind, site, controlclient.AnyRevision)
 }
 
 // changeSiteInCells repeats the call in each cell that has had a camera of the site, and returns their number of cameras.
@@ -123,6 +161,9 @@ func (s *cameraService) deleteSite(call *request, input *SitePath) (*noContent, 
 			scheduled[0].ID)
 	}
 	if _, err := s.changeSiteInCells(call, input.Name, nil); err != nil {
+		return nil, err
+	}
+	if err := s.deleteEscalationLimit(call, input.Name); err != nil {
 		return nil, err
 	}
 	return nil, s.control.DeleteDocument(call, controlclient.SiteTimeZoneKind, input.Name, controlclient.AnyRevision)

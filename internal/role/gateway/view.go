@@ -18,6 +18,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/viewcheck"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/escalation"
 	"github.com/faircam/faircam/internal/role/gateway/output"
 )
 
@@ -91,7 +92,8 @@ func computeViewDigest(control *controlclient.Client) string {
 	for _, camera := range control.ListCameras() {
 		writeCameraRevisions(digest, camera)
 	}
-	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds, []string{controlclient.SiteTimeZoneKind, controlclient.CellKind}) {
+	for _, kind := range slices.Concat(auth.ListedKinds, output.ListedKinds,
+		[]string{controlclient.SiteTimeZoneKind, controlclient.CellKind, escalation.LimitKind}) {
 		for _, document := range control.ListDocuments(kind) {
 			_, _ = fmt.Fprintln(digest, kind, document.Key, document.Revision)
 		}

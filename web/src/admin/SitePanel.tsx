@@ -3,7 +3,8 @@ import { useState } from 'preact/hooks';
 import { putSite } from '../api/commands';
 import { querySites } from '../api/queries';
 import type { Site } from '../api/types';
-import { formatCount, formatSite } from '../lib/format';
+import { formatCount, formatDuration, formatSite } from '../lib/format';
+import { SECOND } from '../lib/time';
 import { useQuery } from '../state/polling';
 import { isClusterAdmin } from '../state/session';
 import { Button } from '../ui/Button';
@@ -17,6 +18,11 @@ const COLUMNS: Column<Site>[] = [
   { title: 'Site', width: '1fr', render: (site) => <strong>{formatSite(site.name)}</strong> },
   { title: 'Cameras', width: '100px', render: (site) => formatCount(site.camera_count) },
   { title: 'Time zone', width: '2fr', render: (site) => site.time_zone || 'Not set: zones cannot have schedules' },
+  {
+    title: 'Open alerts escalate',
+    width: '1fr',
+    render: ({ escalate_after_seconds: seconds }) => (seconds ? `After ${formatDuration(seconds * SECOND)}` : 'Never'),
+  },
   {
     title: '',
     width: '60px',
@@ -52,11 +58,16 @@ export function SitePanel() {
 function SiteDialog({ site }: { site?: Site }) {
   const [name, setName] = useState(site?.name ?? '');
   const [timeZone, setTimeZone] = useState(site?.time_zone || Intl.DateTimeFormat().resolvedOptions().timeZone);
+  const [limit, setLimit] = useState(String(site?.escalate_after_seconds ?? ''));
+
   async function saveSite() {
     const others = site ? [] : await querySites().load();
     const existing = others.find((other) => other.name.toLowerCase() === name.trim().toLowerCase());
     if (existing) throw new Error(`Site ${existing.name} exists: choose another name, or edit that one.`);
-    await putSite(name.trim(), timeZone.trim());
+    await putSite(name.trim(), {
+      time_zone: timeZone.trim(),
+      escalate_after_seconds: limit || site?.escalate_after_seconds ? Number(limit) : undefined,
+    });
   }
   return (
     <Dialog title={site ? `Edit site ${site.name}` : 'Add site'} submitLabel="Save" onSubmit={saveSite}>
@@ -68,6 +79,14 @@ function SiteDialog({ site }: { site?: Site }) {
         suggestions={Intl.supportedValuesOf('timeZone')}
         value={timeZone}
         onChange={setTimeZone}
+      />
+      <TextField
+        label="Escalate after (seconds)"
+        hint="An alert that is still open then sounds again, and goes to the outputs of type escalation."
+        type="number"
+        placeholder="Never"
+        value={limit}
+        onChange={setLimit}
       />
     </Dialog>
   );

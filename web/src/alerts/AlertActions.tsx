@@ -17,10 +17,10 @@ const MAX_NOTE_LENGTH = 2000;
 const noteDrafts = createDraftStore<string>('notes');
 
 /** Sends the note as it is now. What the operator types until the reply arrives stays in the draft. */
-async function submitDraft(alert: TrackedAlert, action: AlertAction): Promise<void> {
+async function submitDraft(alert: TrackedAlert, action: AlertAction, isFalseAlarm: boolean): Promise<void> {
   const { id } = alert;
   const sentNote = noteDrafts.getDraft(id) ?? '';
-  await submitAlertAction(alert, action, sentNote);
+  await submitAlertAction(alert, action, sentNote, isFalseAlarm);
   const note = noteDrafts.getDraft(id);
   if (note?.startsWith(sentNote)) noteDrafts.setDraft(id, note.slice(sentNote.length).trimStart() || undefined);
 }
@@ -32,9 +32,9 @@ export function AlertActions({ alert }: { alert: TrackedAlert }) {
   const isOpen = alert.state === 'open';
   const isResolved = alert.state === 'resolved';
 
-  const submitAction = (action: AlertAction, verb = formatIdentifier(action)) =>
+  const submitAction = (action: AlertAction, verb = formatIdentifier(action), isFalseAlarm = false) =>
     run(`${verb} the alert of ${describeAlertSource(alert)} at ${formatTime(alert.time)}`, () =>
-      submitDraft(alert, action),
+      submitDraft(alert, action, isFalseAlarm),
     );
   const bindAction = (action: AlertAction, isAllowed: boolean) => (event: KeyboardEvent) => {
     if (isAllowed && !isPending && !event.repeat) submitAction(action);
@@ -80,6 +80,13 @@ export function AlertActions({ alert }: { alert: TrackedAlert }) {
           onClick={() => submitAction('resolve')}
         >
           Resolve
+        </Button>
+        <Button
+          title="Resolve it, because nothing had entered the zone"
+          disabled={isPending || alert.false_alarm}
+          onClick={() => submitAction('resolve', 'Resolve', true)}
+        >
+          False alarm
         </Button>
         <Button icon={Undo2} disabled={isPending || isOpen} onClick={() => submitAction('reopen')}>
           Reopen

@@ -11,6 +11,12 @@ export function AlertBadges({ alert }: { alert: TrackedAlert }) {
       {alert.priority !== 'normal' && (
         <Badge severity={PRIORITY_SEVERITIES[alert.priority]}>{formatIdentifier(alert.priority)}</Badge>
       )}
+      {alert.escalated_at && (
+        <Badge severity={alert.state === 'open' ? 'danger' : 'neutral'} title="It stayed open beyond its site's limit">
+          Escalated
+        </Badge>
+      )}
+      {alert.false_alarm && <Badge severity="neutral">False alarm</Badge>}
       {alert.isLate && (
         <Badge severity="warning" title="The alert arrived more than 10 s after its frame">
           Stale: arrived late

@@ -38,7 +38,10 @@ function compareUpdates(first: AlertUpdate, second: AlertUpdate): number {
 function applyUpdates(alert: TrackedAlert, updates: AlertUpdate[]): TrackedAlert {
   const unique = new Map([...alert.updates, ...updates].map((update) => [update.id, update]));
   const merged = [...unique.values()].sort(compareUpdates);
-  return { ...alert, updates: merged, state: merged.at(-1)?.state ?? alert.state };
+  const false_alarm = merged.some(
+    (update) => update.false_alarm && update.reopen_count === merged.at(-1)?.reopen_count,
+  );
+  return { ...alert, false_alarm, updates: merged, state: merged.at(-1)?.state ?? alert.state };
 }
 
 /** Returns the update that gave alert its state. Later ones with that state only add notes. */
@@ -70,7 +73,8 @@ export class AlertSet {
       this.entryIds.set(id, entry.id);
     }
     const updates = [alert, ...known].flatMap((other) => other.updates ?? []);
-    this.alerts.set(entry.id, applyUpdates({ ...entry, same_as: [...linkedIds] }, updates));
+    const escalated_at = [alert, ...known].find((other) => other.escalated_at)?.escalated_at;
+    this.alerts.set(entry.id, applyUpdates({ ...entry, escalated_at, same_as: [...linkedIds] }, updates));
     return known.length === 0;
   }
 

@@ -29,7 +29,7 @@ addEventListener('connect', (event) => {
   }
 });
 
-const stream = new EventStream(['alert', 'alert_update'], {
+const stream = new EventStream(['alert', 'alert_update', 'escalation'], {
   onConnect(isResumed) {
     initialMessages = [FRESH_CONNECTION];
     broadcastMessage({ state: 'connected', isResumed });

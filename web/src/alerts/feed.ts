@@ -4,14 +4,14 @@ import type { ServerEvent } from '../api/event-parser';
 import { SILENCE_TIMEOUT_MS } from '../api/event-stream';
 import { describeError, hasStatus, type QueryParameters } from '../api/http';
 import { queryAlert, queryNewestAlerts } from '../api/queries';
-import { PRIORITIES, type Alert, type AlertUpdate, type FeedState } from '../api/types';
+import { PRIORITIES, type Alert, type AlertUpdate, type Escalation, type FeedState } from '../api/types';
 import { createLimiter, sleep, startTask } from '../lib/async';
 import { DAY, encodeTime, SECOND } from '../lib/time';
 import { currentTime, getNow } from '../state/clock';
 import { applyGrant } from '../state/session';
 import type { FeedMessage } from './feed-worker';
 import { playSound } from './sound';
-import { isAlertListTruncated, MAX_ALERT_COUNT, retainSites, storeAlert, storeUpdate } from './store';
+import { findAlert, isAlertListTruncated, MAX_ALERT_COUNT, retainSites, storeAlert, storeUpdate } from './store';
 import { retainSiteFilter } from './view-state';
 
 /** Older alerts are loaded only while they are unresolved. */
@@ -110,6 +110,12 @@ function handleEvent({ type, data }: ServerEvent, signal: AbortSignal): void {
   } else if (type === 'alert_update') {
     const update = JSON.parse(data) as AlertUpdate;
     if (!storeUpdate(update)) void loadAlert(update.alert_id, signal);
+  } else if (type === 'escalation') {
+    const escalation = JSON.parse(data) as Escalation;
+    const alert = findAlert(escalation.alert_id);
+    if (!alert) void loadAlert(escalation.alert_id, signal);
+    else storeAlert({ ...alert, escalated_at: escalation.time });
+    if (alert?.state === 'open' && !alert.escalated_at) playSound('critical');
   } else if (type === 'state') {
     applyFeedState(JSON.parse(data) as FeedState);
   }

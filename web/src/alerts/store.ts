@@ -76,13 +76,19 @@ export function retainSites(sites: string[]): void {
 export const findAlert = (id: string) => alertSet.findEntry(id);
 
 /** The state changes only after the cluster has stored the action. */
-export async function submitAlertAction(alert: TrackedAlert, action: AlertAction, note: string): Promise<void> {
+export async function submitAlertAction(
+  alert: TrackedAlert,
+  action: AlertAction,
+  note: string,
+  isFalseAlarm = false,
+): Promise<void> {
   const { id } = alert;
   const reopenCount = alert.updates.at(-1)?.reopen_count ?? 0;
   // After a reopening, an equal action is a new one.
-  const description = JSON.stringify([id, action, note.trim(), reopenCount]);
+  const description = JSON.stringify([id, action, note.trim(), reopenCount, isFalseAlarm]);
   const body = {
     note: note.trim(),
+    false_alarm: isFalseAlarm || undefined,
     // With reopen_count, the action undoes no reopening that the operator has not seen.
     reopen_count: reopenCount,
     idempotency_key: unconfirmedKeys.get(description) ?? crypto.randomUUID(),

@@ -24,7 +24,7 @@ export const putLayout = (body: api.Layout) => requestJson('PUT', '/session/layo
 export const updateAlert = (
   id: string,
   action: api.AlertAction,
-  { reopen_count, ...body }: { note: string; reopen_count: number; idempotency_key: string },
+  { reopen_count, ...body }: { note: string; reopen_count: number; idempotency_key: string; false_alarm?: true },
   signal: AbortSignal,
 ) =>
   requestJson<api.Alert>('POST', encodePath`/alerts/${id}/${action}`, { parameters: { reopen_count }, body, signal });
@@ -35,8 +35,8 @@ const requireVersion = (etag?: string): Record<string, string> =>
 
 export const putCamera = (id: string, body: api.CameraSpec, etag?: string) =>
   requestJson<api.Camera>('PUT', encodePath`/cameras/${id}`, { body, headers: requireVersion(etag) });
-export const putSite = (name: string, timeZone: string) =>
-  requestJson<api.Site>('PUT', encodePath`/sites/${name}`, { body: { time_zone: timeZone } });
+export const putSite = (name: string, body: { time_zone: string; escalate_after_seconds?: number }) =>
+  requestJson<api.Site>('PUT', encodePath`/sites/${name}`, { body });
 export const removeCamera = (id: string) => requestJson('DELETE', encodePath`/cameras/${id}`);
 
 export const probeCamera = (id: string) =>

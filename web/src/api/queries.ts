@@ -60,6 +60,11 @@ export const queryRetention = () => queryJson<api.Retention>('/retention');
 export const queryLosses = () => queryAllPages<api.Loss>('/losses', { partial: true });
 export const queryTokens = () => queryAllPages<api.Token>('/tokens');
 
+export const queryAvailability = (interval: Interval) =>
+  queryAllPages<api.Availability>('/reports/availability', encodeInterval(interval));
+export const queryResponseSummary = (interval: Interval) =>
+  queryJson<api.ResponseSummary>('/reports/response-summary', encodeInterval(interval));
+
 export const queryNewestAlerts = (parameters: QueryParameters) =>
   queryJson<api.Page<api.Alert>>('/alerts', { ...parameters, order: 'desc' });
 

@@ -11,6 +11,7 @@ import { CoverageScreen } from '../coverage/CoverageScreen';
 import { HoldsScreen } from '../evidence/HoldsScreen';
 import { startTask } from '../lib/async';
 import { WallScreen } from '../live/WallScreen';
+import { ReportsScreen } from '../reports/ReportsScreen';
 import { pollCluster } from '../state/cluster';
 import { pollDirectory } from '../state/directory';
 import { route } from '../state/router';
@@ -29,6 +30,7 @@ const SCREENS: Record<string, FunctionComponent> = {
   '/wall': WallScreen,
   '/cameras': CameraScreen,
   '/holds': HoldsScreen,
+  '/reports': ReportsScreen,
   '/cluster': ClusterScreen,
   '/admin': AdminScreen,
 };

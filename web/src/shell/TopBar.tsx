@@ -1,4 +1,15 @@
-import { Bell, Cctv, LayoutGrid, Lock, Server, Settings, ShieldCheck, UserRound, type LucideIcon } from 'lucide-preact';
+import {
+  Bell,
+  Cctv,
+  ChartBar,
+  LayoutGrid,
+  Lock,
+  Server,
+  Settings,
+  ShieldCheck,
+  UserRound,
+  type LucideIcon,
+} from 'lucide-preact';
 import { useEffect } from 'preact/hooks';
 import { feedStatus, missingAlertsCause } from '../alerts/feed';
 import { PRIORITY_SEVERITIES } from '../alerts/AlertBadges';
@@ -69,6 +80,7 @@ export function TopBar() {
           label="Cameras"
         />
         <NavigationLink path="/holds" icon={Lock} label="Holds" />
+        <NavigationLink path="/reports" icon={ChartBar} label="Reports" />
         <NavigationLink path="/cluster" icon={Server} label="Cluster" count={failureCount} />
         {hasRole('admin') && <NavigationLink path="/admin" icon={Settings} label="Admin" />}
       </nav>

@@ -15,7 +15,7 @@ import (
 
 var (
 	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	eventTypes  = []string{api.EventAlert, api.EventAlertUpdate, api.EventGap, api.EventHealth}
+	eventTypes  = []string{api.EventAlert, api.EventAlertUpdate, api.EventEscalation, api.EventGap, api.EventHealth}
 	schemes     = []string{"http", "https", "mqtt", "mqtts"}
 )
 
