@@ -1,6 +1,7 @@
 package controlclient
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -147,4 +148,10 @@ type Warning struct {
 	Code    string `cbor:"Code"` // stable, such as "node_down"
 	Node    string `cbor:"Node"` // empty for a cluster-wide condition
 	Message string `cbor:"Message"`
+}
+
+// NewNodeDownWarning returns the warning about a node that has a DownSince.
+func NewNodeDownWarning(node *cluster.Node) Warning {
+	return Warning{Code: "node_down", Node: node.Name, Message: fmt.Sprintf("%s has been down since %s: restart or decommission it",
+		node.Name, node.DownSince.Std().Format(time.RFC3339))}
 }

@@ -118,8 +118,7 @@ func (r *statusReporter) addNodeWarnings(status *statusBuilder, node cluster.Nod
 		return
 	}
 	if node.DownSince != 0 {
-		status.addWarning("node_down", name, "%s has been down since %s: restart or decommission it", name,
-			node.DownSince.Std().Format(time.RFC3339))
+		status.Warnings = append(status.Warnings, controlclient.NewNodeDownWarning(&node))
 	}
 	if !health.isAlive() {
 		return

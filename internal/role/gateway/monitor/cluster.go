@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,8 +48,8 @@ type Cluster struct {
 	warningSources []func() []controlclient.Warning
 	cells          Cells // may be nil
 	// refreshMutex orders refreshes, so that an older reply never replaces a newer one.
-	refreshMutex     sync.Mutex
-	latestReportTime clock.Time
+	refreshMutex sync.Mutex
+	latestReport controlclient.Status // zero after a failed refresh
 
 	mutex   sync.Mutex
 	status  api.Status
@@ -82,6 +83,10 @@ func (c *Cluster) Run(ctx context.Context) {
 		if c.control.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
 			interval = max(pollInterval, interval/sharedStatusFactor)
 		}
+		for deadline := time.Now().Add(interval); time.Until(deadline) > pollInterval && concurrency.Sleep(ctx, pollInterval); {
+			c.announceNodeFailures()
+			interval = time.Until(deadline)
+		}
 		if !concurrency.Sleep(ctx, interval) {
 			return
 		}
@@ -108,15 +113,43 @@ func (c *Cluster) updateStatus(ctx context.Context, readStatus func(context.Cont
 	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	report, err := readStatus(pollContext)
-	if ctx.Err() != nil || err == nil && report.IsShared && report.Time < c.latestReportTime {
+	if ctx.Err() != nil || err == nil && report.IsShared && report.Time < c.latestReport.Time {
 		return
 	}
-	c.latestReportTime = report.Time
-	if err != nil {
-		report = buildReportFromView(c.control)
+	if c.latestReport = report; err != nil {
+		c.applyReport(buildReportFromView(c.control), err)
+		return
 	}
+	c.markFailedNodes()
+	c.applyReport(c.latestReport, nil)
+}
+
+// announceNodeFailures does not wait for the next poll, which is seconds away in a large cluster.
+func (c *Cluster) announceNodeFailures() {
+	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
+	if c.markFailedNodes() {
+		c.applyReport(c.latestReport, nil)
+	}
+}
+
+// markFailedNodes adds to latestReport the failures that only the view has yet, and reports whether there are any.
+func (c *Cluster) markFailedNodes() (hasChanged bool) {
+	for index := range c.latestReport.Nodes {
+		reported := &c.latestReport.Nodes[index]
+		if node, _ := c.control.GetNode(reported.Node.Name); node.DownSince != 0 && node.State != cluster.NodeRemoved &&
+			reported.Node.DownSince == 0 && node.Revision > reported.Node.Revision {
+			c.latestReport.Warnings = append(c.latestReport.Warnings, controlclient.NewNodeDownWarning(&node))
+			reported.Node, reported.Alive, hasChanged = node, false, true
+		}
+	}
+	return hasChanged
+}
+
+// applyReport requires refreshMutex. With err, report stands in for the leader's.
+func (c *Cluster) applyReport(report controlclient.Status, err error) {
 	for _, listWarnings := range c.warningSources {
-		report.Warnings = append(report.Warnings, listWarnings()...)
+		report.Warnings = append(slices.Clip(report.Warnings), listWarnings()...)
 	}
 	status := convertStatus(report, c.clock.Now())
 

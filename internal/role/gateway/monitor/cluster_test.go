@@ -59,3 +59,30 @@ func TestReceiverGetsTheEndOfNodeDownAfterAGatewayReturns(t *testing.T) {
 	returning.Refresh(t.Context())
 	knownbug.ExpectFailure(t, "health-end-lost-at-failover", func(t knownbug.T) { require.False(t, isReportedDown) })
 }
+
+// nodeView is a control view of one node, whose leader reports an earlier state of it.
+type nodeView struct {
+	statusView
+	viewed, reported cluster.Node
+}
+
+func (v *nodeView) GetNode(string) (cluster.Node, bool) { return v.viewed, true }
+
+func (v *nodeView) GetStatus(context.Context) (controlclient.Status, error) {
+	return controlclient.Status{Nodes: []controlclient.NodeStatus{{Node: v.reported, Alive: true}}}, nil
+}
+
+func TestFailureInTheViewIsAnnouncedBeforeThePollAndOutlastsAnOlderStatus(t *testing.T) {
+	var healthyStates []bool
+	view := &nodeView{reported: cluster.Node{Name: "record-0", Revision: 1}}
+	monitor := NewCluster(view, clock.New(), func(event api.Health) { healthyStates = append(healthyStates, event.Healthy) })
+	monitor.Refresh(t.Context())
+	view.viewed = cluster.Node{Name: "record-0", Revision: 2, DownSince: 1}
+	monitor.announceNodeFailures()
+	require.Equal(t, []bool{false}, healthyStates)
+	monitor.Refresh(t.Context())
+	require.Equal(t, []bool{false}, healthyStates)
+	view.reported.Revision = 3
+	monitor.Refresh(t.Context())
+	require.Equal(t, []bool{false, true}, healthyStates)
+}
