@@ -20,7 +20,8 @@ function runCommand(...args: string[]): string {
 const listGaps = async () => (await cluster.requestJson<Page<Gap>>('GET', '/cameras/tunnel/gaps')).items;
 
 beforeAll(async () => {
-  await cluster.startNodes('--disk-quota=1GB', '--control=1', '--retention=30s');
+  await cluster.startNodes('--disk-quota=1GB', '--control=1');
+  await cluster.requestJson('PUT', '/retention', { retention: '30s', confirm: true });
   const stream = { bitrate_mbps: 0.2, fps: 10, height: 360 };
   await cluster.startSimulator([{ id: 'platform' }, { id: 'tunnel' }], { main: stream, sub: stream });
   await cluster.admitCameras([
@@ -54,7 +55,6 @@ test('an alert escalates, is resolved as false, and appears in the reports', asy
   await page.getByText('Response times', { exact: true }).click();
   await page.getByRole('region', { name: 'Response times by operator' }).getByText('ada').waitFor();
   await page.getByRole('region', { name: 'Most false alarms' }).getByText('platform').waitFor();
-  if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/response.png` });
 });
 
 test('the availability has an outage whose video has expired', async () => {
@@ -69,7 +69,6 @@ test('the availability has an outage whose video has expired', async () => {
   await page.getByRole('main').getByText('Cameras', { exact: true }).click();
   const download = page.waitForEvent('download');
   await getButton(page, 'CSV').click();
-  if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/availability.png` });
   const texts = [
     readFileSync(await (await download).path(), 'utf8').slice(1),
     runCommand('report', 'availability', '--by=camera', '--csv'),

@@ -27,6 +27,8 @@ const (
 	maxSweptCameraCount = 150
 	// checkedGapEventCount is the number of a camera's latest gap events that a check reads.
 	checkedGapEventCount = 64
+	// announcerCount gateways announce and check. The event group's load would otherwise grow with the number of gateways.
+	announcerCount = 3
 )
 
 // ownerlessGapAnnouncer publishes the beginnings of the gaps that no capture node can announce, and the ends that no
@@ -61,8 +63,13 @@ func newOwnerlessGapAnnouncer(recordings *recordingIndex, publisher *eventpublis
 	}
 }
 
+func (a *ownerlessGapAnnouncer) isResponsible() bool {
+	return cluster.IsAmongFirstRunning(a.control.ListNodes(cluster.RoleGateway), a.recordings.env.Config.Name, announcerCount)
+}
+
 // handleChange takes the cameras that have stopped or resumed being recorded.
 func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
+	isResponsible := a.isResponsible()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, id := range change.Cameras {
@@ -75,7 +82,7 @@ func (a *ownerlessGapAnnouncer) handleChange(change api.Health) {
 			continue
 		}
 		a.unrecorded[id] = a.control.GetRevision()
-		if owner, _ := a.control.GetNode(camera.Owner); owner.DownSince != 0 {
+		if owner, _ := a.control.GetNode(camera.Owner); owner.DownSince != 0 && isResponsible {
 			a.announcedStarts[id] = append(a.announcedStarts[id], owner.DownSince)
 			a.publisher.Publish(newOwnerlessGapEvent(id, owner.DownSince, 0))
 		}
@@ -90,6 +97,9 @@ func (a *ownerlessGapAnnouncer) mayHaveLostOwner(camera *cluster.Camera, revisio
 
 func (a *ownerlessGapAnnouncer) runChecks(ctx context.Context) {
 	for lastSweep := (time.Time{}); concurrency.Sleep(ctx, gapCheckInterval); {
+		if !a.isResponsible() {
+			continue // A sweep is due when that changes.
+		}
 		if time.Since(lastSweep) >= gapSweepInterval && len(a.unswept) == 0 {
 			lastSweep = time.Now()
 			a.startSweep()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -137,4 +138,17 @@ func TestEndOfAnAnnouncedGapHasTheListedCause(t *testing.T) {
 	waitUntil(t, "the end has the observed cause", func() bool {
 		return announcer.buildEndEvent(t.Context(), &camera, frames[30].Time, frames[50].Time).Gap.Cause == cluster.CauseAuthenticationFailed
 	})
+}
+
+func TestOnlyTheFirstRunningGatewaysAnnounceGaps(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	last := f.testGateway
+	for index := range announcerCount {
+		last = f.startGateway(t, fmt.Sprint("gateway-", index+1))
+	}
+	announcer := newOwnerlessGapAnnouncer(last.server.recordings, last.server.publisher)
+	require.False(t, announcer.isResponsible())
+	f.server.control.Close()
+	waitUntil(t, "the last gateway replaces the first", announcer.isResponsible)
 }

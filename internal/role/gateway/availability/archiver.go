@@ -105,9 +105,7 @@ func (a *Archiver) Run(ctx context.Context) {
 }
 
 func (a *Archiver) isResponsible() bool {
-	gateways := a.Control.ListNodes(cluster.RoleGateway)
-	index := slices.IndexFunc(gateways, func(node cluster.Node) bool { return node.DownSince == 0 })
-	return index >= 0 && gateways[index].Name == a.GatewayName && a.Control.IsConnected()
+	return a.Control.IsConnected() && cluster.IsAmongFirstRunning(a.Control.ListNodes(cluster.RoleGateway), a.GatewayName, 1)
 }
 
 // archivePeriod stores what is due of the cameras with the given period, up to the next midnight in UTC.

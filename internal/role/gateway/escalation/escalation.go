@@ -100,8 +100,7 @@ func (e *Escalator) Run(ctx context.Context) {
 }
 
 func (e *Escalator) isPrimary() bool {
-	running := slices.DeleteFunc(e.Control.ListNodes(cluster.RoleGateway), func(node cluster.Node) bool { return node.DownSince != 0 })
-	return slices.ContainsFunc(running[:min(len(running), primaryCount)], func(node cluster.Node) bool { return node.Name == e.GatewayName })
+	return cluster.IsAmongFirstRunning(e.Control.ListNodes(cluster.RoleGateway), e.GatewayName, primaryCount)
 }
 
 // checkAlerts escalates the open alerts whose limit has ended within window.
