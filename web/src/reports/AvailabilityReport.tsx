@@ -24,7 +24,7 @@ import {
 const CAUSE_COLORS = ['#72abf7', '#e9b14f', '#f5776f', '#b59af2', '#56b68b', '#6fd3e0', '#e48fc7', '#929cad'];
 
 const describeGap = ([cause, seconds]: [string, number]) =>
-  `${formatIdentifier(cause)} ${formatDuration(seconds * SECOND)}`;
+  `${formatIdentifier(cause)} ${seconds < 1 ? 'under 1 s' : formatDuration(seconds * SECOND)}`;
 
 const getMissingFraction = (row: Availability) => 1 - computeAvailability(row) || 0;
 

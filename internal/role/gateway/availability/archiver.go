@@ -77,7 +77,7 @@ func choosePeriod(retention time.Duration) time.Duration {
 // Run returns when ctx ends.
 func (a *Archiver) Run(ctx context.Context) {
 	limiter := rate.NewLimiter(maxCamerasPerSecond, maxCamerasPerSecond)
-	nextAttempts := map[time.Duration]time.Time{}
+	nextAttempts, errorLog := map[time.Duration]time.Time{}, rate.Sometimes{Interval: maxRetryInterval}
 	for concurrency.Sleep(ctx, checkInterval) {
 		settings := a.Control.GetSettings()
 		if !settings.HasClusterVersion(cluster.FormatVersion3) || !a.isResponsible() {
@@ -95,7 +95,7 @@ func (a *Archiver) Run(ctx context.Context) {
 			}
 			hasMore, err := a.archivePeriod(ctx, period, limiter)
 			if err != nil && ctx.Err() == nil {
-				a.Logger.Warn("archiving the cameras' availability is postponed", "error", err)
+				errorLog.Do(func() { a.Logger.Warn("archiving the cameras' availability is postponed", "error", err) })
 			}
 			if !hasMore {
 				nextAttempts[period] = time.Now().Add(min(period/4, maxRetryInterval))
