@@ -55,5 +55,5 @@ The pauses lasted 0.45 s before and 0.8 s after, since the planner had changed m
 
 ## Limits
 
-A node with one camera has no comparison, and a route that fails between one node and a few cameras counts as theirs. Gateways still announce the gaps of cameras without
-a running owner on the feed; lists ignore those events.
+A node with one camera has no comparison, and a route that fails between one node and a few cameras counts as theirs. No capture node can announce the gap of a camera without
+a running owner, so three gateways do, with the causes of `gapcause` and the gap list. Lists ignore those events.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -19,6 +20,9 @@ import (
 )
 
 func writeEvents(target *store.Store, events ...cluster.Event) error {
+	for report := target.GetReport(); !report.IsUsable && !report.HasFailed; report = target.GetReport() {
+		time.Sleep(10 * time.Millisecond) // Open returns after a second, also on a slow machine.
+	}
 	return target.WriteRecords(0, makeRecords(events))
 }
 

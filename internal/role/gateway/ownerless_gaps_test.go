@@ -144,7 +144,7 @@ func TestOnlyTheFirstRunningGatewaysAnnounceGaps(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	last := f.testGateway
-	for index := range announcerCount {
+	for index := range announcerCount - 1 { // The fixture has two gateway nodes: admin and gateway-0.
 		last = f.startGateway(t, fmt.Sprint("gateway-", index+1))
 	}
 	announcer := newOwnerlessGapAnnouncer(last.server.recordings, last.server.publisher)

@@ -81,11 +81,14 @@ func (s *reportService) listAvailability(call *request, input *availabilityInput
 	if err != nil {
 		return nil, err
 	}
+	cameraIDs, err := s.eventReader.authorizer.findFilterCameras(call)
+	if err != nil {
+		return nil, err
+	}
 	if err := s.lists.reserveListItems(call, input.Limit); err != nil {
 		return nil, err
 	}
 	interval.End = min(interval.End, s.env.Clock.Now())
-	cameraIDs := call.getQueryList("camera")
 	items, hasMore, err := s.source.ReadReport(call, availability.Query{
 		Interval: interval, After: *cmp.Or(after, new("")), Limit: input.Limit,
 		IsSelected: func(cameraID, site string) bool {

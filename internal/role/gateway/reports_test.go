@@ -112,6 +112,10 @@ func TestHubReportsAndEscalatesForItsCells(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"a ", "north.east north"}, convertSlice(rows, func(row api.Availability) string { return row.Camera + " " + row.Cell }))
 
+	rows, err = apiclient.ListAll[api.Availability](t.Context(), central.client, "/reports/availability", url.Values{"camera": {"north.east"}})
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+
 	options := apiclient.EventOptions{Types: []string{api.EventEscalation}}
 	consumers := []testConsumer{startConsumer(t, central.client, options), startConsumer(t, north.client, options)}
 	central.setEscalationLimit("east", 1)

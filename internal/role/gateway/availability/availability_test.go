@@ -42,7 +42,9 @@ func (c *fakeCluster) GetSettings() cluster.Settings {
 	return cluster.Settings{Retention: retention, ExpiryTime: c.now.Add(-retention), ConfirmedTime: c.now}
 }
 
-func (c *fakeCluster) GetDocument(_, _ string) (controlclient.Document, bool) { return c.progress, true }
+func (c *fakeCluster) GetDocument(_, _ string) (controlclient.Document, bool) {
+	return c.progress, true
+}
 
 func (c *fakeCluster) PutDocument(_ context.Context, _, _ string, value []byte, _ int64,
 	_ ...controlclient.Document) (controlclient.Document, error) {
