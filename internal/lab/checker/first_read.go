@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -95,6 +96,7 @@ func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
 		names[index] = read.watcher.camera.ID + "/" + read.tracked.ID
 		unanswered[names[index]] = read
 	}
+	var entryError error // leaves a gateway that answers but reaches no record node
 	handleEntry := func(name string, body []byte, readError error) {
 		read, isExpected := unanswered[name]
 		if !isExpected {
@@ -105,13 +107,16 @@ func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
 		if readError == nil {
 			read.watcher.acceptBody(read.tracked, body)
 		} else {
+			entryError = readError
 			read.watcher.handleReadError(read.tracked, readError)
 		}
 	}
 	buffer, release := o.acquireReadBuffer(false)
 	// The first gateway also sends the events, so it need not ask a segment's owner for its watermark.
-	buffer, err := FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
-		return client.ReadSegmentBatch(ctx, names, buffer, handleEntry)
+	var err error
+	buffer, _ = FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
+		buffer, err = client.ReadSegmentBatch(ctx, names, buffer, handleEntry)
+		return buffer, cmp.Or(err, entryError)
 	})
 	release(buffer)
 	if err != nil {
