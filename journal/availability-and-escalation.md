@@ -15,5 +15,5 @@ mark only repeats work. A period waits for nodes that are down until a quarter o
 ## Escalation
 
 Timers on one gateway would need a handover. Instead the gateways read the index of open alerts and publish an event whose ID follows from the alert's, which the feed and the store
-keep once. Two gateways read each second, and all each 30 s. A hub does the same with its imported alerts, so the protocol between clusters has no new event, and a cut link
+keep once. All gateways read, 8 times a second together at most. At first only the first two did, which took 30 s when those had stopped working but still sent heartbeats. A hub does the same with its imported alerts, so the protocol between clusters has no new event, and a cut link
 errs toward escalating.

@@ -41,7 +41,7 @@ func (s *server) buildReports() {
 		Store: func(ctx context.Context, event cluster.Event) error { return s.publisher.Store(ctx, event) },
 	}
 	escalator := &escalation.Escalator{
-		GatewayName: s.env.Config.Name, Control: s.control, Logger: s.env.Logger, GetTime: s.env.Clock.Now,
+		Control: s.control, Logger: s.env.Logger, GetTime: s.env.Clock.Now,
 		ListEvents: s.eventReader.listAllEvents, JoinUpdates: s.alerts.joinUpdates, Publish: s.publisher.Publish,
 	}
 	s.backgroundTasks = append(s.backgroundTasks, archiver.Run, escalator.Run)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -28,12 +29,12 @@ import (
 const LimitKind = "site_escalation/1"
 
 const (
-	checkInterval = time.Second
-	// The first primaryCount gateways check the alerts that became due within recentWindow at each checkInterval.
-	primaryCount = 2
-	recentWindow = 10 * time.Second
-	// Every gateway checks fullWindow at each fullCheckInterval, for alerts that were stored late or reopened, and for the
-	// case that control lists failed gateways as the first ones.
+	// Every gateway checks, so no failure needs to be detected. Together they make at most maxChecksPerSecond.
+	minCheckInterval   = time.Second
+	maxChecksPerSecond = 8
+	// A check covers the alerts that became due since checkOverlap before the previous one.
+	checkOverlap = 10 * time.Second
+	// One at each fullCheckInterval covers fullWindow, for alerts that were stored late or reopened.
 	fullCheckInterval = 30 * time.Second
 	fullWindow        = 24 * time.Hour
 	maxBatchSize      = 1000
@@ -64,10 +65,9 @@ func MakeID(alertID string) string {
 
 // Escalator runs on every gateway.
 type Escalator struct {
-	GatewayName string
-	Control     Control
-	Logger      *slog.Logger
-	GetTime     func() clock.Time
+	Control Control
+	Logger  *slog.Logger
+	GetTime func() clock.Time
 	// ListEvents returns all pages.
 	ListEvents func(context.Context, eventlog.ListOptions) ([]cluster.Event, error)
 	// JoinUpdates converts alert events, with their states.
@@ -80,36 +80,36 @@ func (e *Escalator) Run(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: time.Minute}
 	var nextFullCheck time.Time
 	var checkedLimits map[string]int
-	for concurrency.Sleep(ctx, checkInterval) {
-		limits, window, start := ListLimits(e.Control), recentWindow, time.Now()
-		if !start.Before(nextFullCheck) || !maps.Equal(limits, checkedLimits) {
-			window = fullWindow
-		} else if len(limits) == 0 || !e.isPrimary() {
-			continue
+	var checkedAt clock.Time
+	for concurrency.Sleep(ctx, e.chooseCheckInterval(len(checkedLimits) > 0)) {
+		limits, now := ListLimits(e.Control), e.GetTime()
+		window := min(max(now.Sub(checkedAt), 0)+checkOverlap, fullWindow)
+		if !time.Now().Before(nextFullCheck) || !maps.Equal(limits, checkedLimits) {
+			window, nextFullCheck, checkedLimits = fullWindow, time.Now().Add(fullCheckInterval), limits
 		}
-		err := e.checkAlerts(ctx, limits, window)
-		if window == fullWindow {
-			nextFullCheck, checkedLimits = time.Now().Add(fullCheckInterval), limits
-		} else if err != nil { // Alerts leave recentWindow meanwhile.
-			nextFullCheck = start
-		}
-		if err != nil && ctx.Err() == nil {
+		if err := e.checkAlerts(ctx, limits, now, window); err == nil {
+			checkedAt = now
+		} else if ctx.Err() == nil {
 			errorLog.Do(func() { e.Logger.Warn("open alerts cannot be checked for escalation", "error", err) })
 		}
 	}
 }
 
-func (e *Escalator) isPrimary() bool {
-	return cluster.IsAmongFirstRunning(e.Control.ListNodes(cluster.RoleGateway), e.GatewayName, primaryCount)
+// chooseCheckInterval is random among many gateways, so that their checks do not coincide.
+func (e *Escalator) chooseCheckInterval(hasLimits bool) time.Duration {
+	if !hasLimits {
+		return minCheckInterval
+	}
+	mean := time.Duration(len(e.Control.ListNodes(cluster.RoleGateway))) * time.Second / maxChecksPerSecond
+	return max(minCheckInterval, mean/2+rand.N(mean+1))
 }
 
 // checkAlerts escalates the open alerts whose limit has ended within window.
-func (e *Escalator) checkAlerts(ctx context.Context, limits map[string]int, window time.Duration) (err error) {
+func (e *Escalator) checkAlerts(ctx context.Context, limits map[string]int, now clock.Time, window time.Duration) (err error) {
 	labelsByLimit := map[int][]eventlog.Label{}
 	for site, seconds := range limits {
 		labelsByLimit[seconds] = append(labelsByLimit[seconds], eventlog.MakeLabel(eventlog.SiteField, site))
 	}
-	now := e.GetTime()
 	for seconds, siteLabels := range labelsByLimit {
 		end := now.Add(-time.Duration(seconds) * time.Second)
 		events, listError := e.listCandidates(ctx, siteLabels, clock.Interval{Start: end.Add(-window), End: end})
