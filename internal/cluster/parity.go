@@ -18,9 +18,10 @@ const (
 	// ParityGracePeriod is how long an encoder waits for the last segments of a window.
 	ParityGracePeriod = 3 * time.Second
 
-	minParityWindow     = 4 * time.Second
-	maxParityWindow     = 256 * time.Second
-	windowsPerRetention = 32
+	minParityWindow = 4 * time.Second
+	maxParityWindow = 256 * time.Second
+	// WindowsPerRetention is the least number of windows in a retention.
+	WindowsPerRetention = 32
 )
 
 // ParityGroup names the two members of a coded epoch that store the parity of its video.
@@ -37,10 +38,10 @@ type ParityGroup struct {
 // ComputeParityWindow returns ParityGroup.Window, or zero for a retention that is too short for parity, or is zero. Windows
 // are powers of two seconds, so the end of one is also the end of every shorter one.
 func ComputeParityWindow(retention time.Duration) time.Duration {
-	if retention < windowsPerRetention*minParityWindow {
+	if retention < WindowsPerRetention*minParityWindow {
 		return 0
 	}
-	return min(FloorToPowerOfTwoSeconds(retention/windowsPerRetention), maxParityWindow)
+	return min(FloorToPowerOfTwoSeconds(retention/WindowsPerRetention), maxParityWindow)
 }
 
 // FloorToPowerOfTwoSeconds rounds down a duration of at least a second.

@@ -29,7 +29,7 @@ func (m *member) wouldEvictOutOfOrder(e *entry) bool {
 	for _, other := range m.writer.members {
 		oldestEvictable, hasRefused := e.refusals[other]
 		if other.connection.isReachable() && !e.hasWriteOn(other.machine) &&
-			(!hasRefused || oldestEvictable != 0 && oldestEvictable < e.refusals[m]) {
+			(!hasRefused || oldestEvictable != 0 && other.evictsBefore(m, e)) {
 			preferred |= other.domainBit
 		}
 	}
@@ -38,4 +38,13 @@ func (m *member) wouldEvictOutOfOrder(e *entry) bool {
 
 func (e *entry) hasWriteOn(machine string) bool {
 	return slices.ContainsFunc(e.writes, func(w *write) bool { return w.member.machine == machine })
+}
+
+// evictsBefore orders two members that have refused e for lack of space. The first two of a coded epoch go first whatever
+// their video's age, because a segment on others keeps two copies, and so would keep a full cluster full.
+func (m *member) evictsBefore(other *member, e *entry) bool {
+	if w := m.writer; w.epoch.Parity != nil {
+		return slices.Index(w.members, m) < slices.Index(w.members, other)
+	}
+	return e.refusals[m] < e.refusals[other]
 }

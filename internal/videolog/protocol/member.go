@@ -57,6 +57,10 @@ func (w *Writer) enterEpoch(epoch cluster.Epoch) {
 		spares := names[cluster.WriteCopyCount:]
 		offset := int(segment.ComputeChecksum([]byte(w.camera))>>8) % len(spares)
 		copy(spares, slices.Concat(spares[offset:], spares[:offset]))
+		if epoch.Parity != nil && slices.Contains(spares, epoch.Parity.Partner) { // A copy beside a row cannot be coded.
+			partner := epoch.Parity.Partner
+			copy(spares, append(slices.DeleteFunc(slices.Clone(spares), func(name string) bool { return name == partner }), partner))
+		}
 	}
 	camera, _ := w.sender.runtime.GetCamera(w.camera)
 	flow := buildFlowConfig(camera.Spec.BitrateMbps)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,10 +14,10 @@ const (
 	minColumnCount = cluster.ParityRowCount + 1
 	// A column is at least as long as its largest camera, which may send maxCameraSkew times the mean.
 	maxCameraSkew = 4
-	// Padding and uncoded video add these to the space factor. Below largeClusterMachineCount, a stripe has few machines
-	// to fill its columns with (journal/parity.md).
-	largeClusterOverhead, smallClusterOverhead = 0.025, 0.07
-	largeClusterMachineCount                   = 24
+	// Padding and uncoded video add these to the space factor. Below these counts, a stripe has few machines or cameras to fill
+	// its columns with (journal/parity.md).
+	largeClusterOverhead, smallClusterOverhead      = 0.025, 0.07
+	largeClusterMachineCount, largeGroupCameraCount = 24, 48
 )
 
 // Code is the parity that some record machines support. The zero value is none.
@@ -27,13 +28,24 @@ type Code struct {
 	// sharesRowDomain means that both rows must be in one failure domain. The encoder's has no data, so a second row
 	// elsewhere would cost a column.
 	sharesRowDomain bool
+	// minDiskBytes and minBandwidth are the least that a node declares, or zero. The second is of its disks or its network.
+	minDiskBytes, minBandwidth float64
 }
 
 // computeCode leaves a machine spare for repair, and gives no failure domain more shards than a stripe can lose.
 func computeCode(nodes []cluster.Node) Code {
 	machines, domainMachineCounts, slotCount, pairCount := map[string]bool{}, map[string]int{}, 0, 0
+	var minDiskBytes, minBandwidth float64
+	lower := func(least *float64, value float64) {
+		if value > 0 {
+			*least = min(cmp.Or(*least, value), value)
+		}
+	}
 	for index := range nodes {
 		node := &nodes[index]
+		lower(&minDiskBytes, float64(node.Capacity.DiskBytes))
+		lower(&minBandwidth, node.Capacity.DiskBytesPerSecond)
+		lower(&minBandwidth, node.Capacity.NetworkBytesPerSecond)
 		if node.FormatVersion < cluster.FormatVersion3 {
 			return Code{}
 		} else if machines[node.Machine] {
@@ -53,7 +65,8 @@ func computeCode(nodes []cluster.Node) Code {
 		return Code{}
 	}
 	// With a slot to spare, the columns could hardly be filled evenly.
-	return Code{columnCount, len(machines), slotCount, pairCount > 0 && slotCount <= columnCount+2*cluster.ParityRowCount}
+	sharesRowDomain := pairCount > 0 && slotCount <= columnCount+2*cluster.ParityRowCount
+	return Code{columnCount, len(machines), slotCount, sharesRowDomain, minDiskBytes, minBandwidth}
 }
 
 // GetCode returns the code of new epochs.
@@ -93,25 +106,51 @@ func computeJournalShare(retention time.Duration) float64 {
 	return (cluster.ComputeParityWindow(retention)*3/2 + cluster.ParityGracePeriod + processingTime).Seconds() / retention.Seconds()
 }
 
-// GetSpaceFactor returns the bytes on disks for each byte of the video of cameraCount cameras with one retention.
-func (c Code) GetSpaceFactor(retention time.Duration, cameraCount int64) float64 {
-	copies, columnCount := cluster.GetRedundancy().GetSpaceFactor(), min(c.ColumnCount, int(cameraCount/maxCameraSkew))
-	if c.GetWindow(retention, cameraCount) == 0 || columnCount < minColumnCount {
-		return copies
+// groupPlan is the parity groups of the cameras with one retention.
+type groupPlan struct {
+	count int
+	// spaceFactor is the bytes on disks for each byte of video.
+	spaceFactor float64
+}
+
+// planGroups returns the fewest groups, which fill their columns best, whose encoders have the space and the bandwidth.
+func (c Code) planGroups(retention time.Duration, demand RetentionDemand) (plan groupPlan) {
+	plan = groupPlan{1, cluster.GetRedundancy().GetSpaceFactor()}
+	window := c.GetWindow(retention, demand.CameraCount)
+	if window == 0 {
+		return plan
 	}
-	overhead := smallClusterOverhead
-	if c.machineCount >= largeClusterMachineCount && cameraCount >= 2*minCamerasPerGroup {
-		overhead = largeClusterOverhead
+	count := max(demand.CameraCount/camerasPerGroup, 1)
+	if c.minBandwidth > 0 {
+		count = max(count, int64(math.Ceil(float64(demand.MainBytesPerSecond)/(maxJournalShare*c.minBandwidth))))
 	}
-	coded := cluster.Redundancy{DataCount: columnCount, ParityCount: cluster.ParityRowCount}.GetSpaceFactor()
-	return min(coded+overhead+computeJournalShare(retention), copies)
+	storedBytes := float64(demand.MainBytesPerSecond+demand.SegmentOverheadBytes) * ComputeStoredDuration(retention).Seconds()
+	for count = min(count, int64(c.machineCount)); ; count++ {
+		cameraCount := float64(demand.CameraCount) / float64(count)
+		columnCount := min(float64(c.ColumnCount), cameraCount/maxCameraSkew)
+		if plan.count = int(count); columnCount < minColumnCount {
+			return plan // The space for two copies lets a full encoder's cameras do without parity.
+		}
+		// A column ends up to a large segment from the others.
+		overhead := maxCameraSkew * columnCount / (cameraCount * window.Seconds()) / 2
+		if c.machineCount >= largeClusterMachineCount && cameraCount >= largeGroupCameraCount {
+			overhead += largeClusterOverhead
+		} else {
+			overhead += smallClusterOverhead
+		}
+		encoderShare := 1/columnCount + overhead + computeJournalShare(retention)
+		if c.minDiskBytes == 0 || count == int64(c.machineCount) || encoderShare*storedBytes/float64(count) <= UsableDiskShare*c.minDiskBytes {
+			plan.spaceFactor = min(1+1/columnCount+encoderShare, plan.spaceFactor)
+			return plan
+		}
+	}
 }
 
 // ScaleRates returns the rates at which video with its redundancy fills disks. rates are those of one copy of demand.
 func (c Code) ScaleRates(rates StoredRates, demand Demand, clusterRetention time.Duration) StoredRates {
 	scaled := make(StoredRates, len(rates))
 	for _, part := range demand.listRetentionDemands() {
-		scaled[part.Retention] = rates[part.Retention] * c.GetSpaceFactor(cmp.Or(part.Retention, clusterRetention), part.CameraCount)
+		scaled[part.Retention] = rates[part.Retention] * c.planGroups(cmp.Or(part.Retention, clusterRetention), part).spaceFactor
 	}
 	return scaled
 }

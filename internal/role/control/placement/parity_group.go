@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// With camerasPerGroup, a stripe's columns fill evenly. Groups have down to minCamerasPerGroup where more of them spread
-	// the rows.
-	camerasPerGroup, minCamerasPerGroup = 72, 24
+	// With camerasPerGroup, a stripe's columns fill evenly.
+	camerasPerGroup = 72
 	// A machine's cameras go to up to this many groups, whose nodes rebuild it together. It bounds a writer's connections.
 	maxReachedGroupCount = 100
 	// With fewer groups than this, each needs every machine.
 	minSparingGroupCount = 8
+	// A full node counts as this many times as loaded.
+	fullNodePenalty = 2
 	// An encoder's journal takes at most this share of a node's bandwidth.
 	maxJournalShare = 0.25
 	// Cameras leave the other groups while one has less than this share of the mean.
@@ -48,6 +49,9 @@ func (l *Load) addCodedLoad(camera *cluster.Camera, epoch *cluster.Epoch, bytes 
 	l.groupMemberBytes.add(groupMemberKey{key, epoch.Nodeset[0]}, bytes)
 	l.recordBytes.add(epoch.Nodeset[0], bytes)
 	l.recordBytes.add(key.encoder, rowBytes)
+	if window := epoch.Parity.Window; window < cluster.ComputeParityWindow(time.Duration(cluster.MaxRetention)) {
+		l.recordBytes.add(key.encoder, int64(float64(bytes)*computeJournalShare(window*cluster.WindowsPerRetention)))
+	}
 	l.recordBytes.add(key.partner, rowBytes)
 	for _, member := range epoch.Nodeset[min(len(epoch.Nodeset), 1+cluster.ParityRowCount):] {
 		l.spareBytes.add(ownerKey{epoch.Owner, member}, bytes)
@@ -63,23 +67,15 @@ func (l *Load) GetParityWindow(topology *Topology, camera *cluster.Camera, clust
 	return topology.code.GetWindow(cmp.Or(own, clusterRetention), l.Total.getRetentionDemand(own).CameraCount)
 }
 
-// canTakeShards reports whether a node may be one of the first three members of a new coded epoch.
-func canTakeShards(node *cluster.Node) bool {
-	return node != nil && node.CanTakeWork() && !node.Capacity.IsFull
+// canTakeShards reports whether a node may be one of the first three members of a new coded epoch. While many nodes are full,
+// those count too: two copies would keep them full.
+func (t *Topology) canTakeShards(node *cluster.Node) bool {
+	return node != nil && slices.ContainsFunc(t.arcsByMachine[node.Machine], func(target *arc) bool { return target.node.Name == node.Name })
 }
 
-// computeGroupCount returns how many groups the cameras of one retention should have. Fewer fill their columns better, and
-// more spread the journals and rows.
 func (l *Load) computeGroupCount(topology *Topology, ownRetention, clusterRetention time.Duration) int {
-	demand, code := l.Total.getRetentionDemand(ownRetention), topology.code
-	rowShare := 1 / float64(code.ColumnCount)
-	encoderShare := (rowShare + computeJournalShare(cmp.Or(ownRetention, clusterRetention))) / (1 + cluster.ParityRowCount*rowShare)
-	spaceCount := float64(code.machineCount) * encoderShare * float64(demand.MainBytesPerSecond) / float64(max(l.Total.MainBytesPerSecond, 1))
-	count := max(demand.CameraCount/camerasPerGroup, min(int64(math.Round(spaceCount)), demand.CameraCount/minCamerasPerGroup), 1)
-	if bandwidth := topology.minRecordBandwidth; bandwidth > 0 {
-		count = max(count, int64(math.Ceil(float64(demand.MainBytesPerSecond)/(maxJournalShare*bandwidth))))
-	}
-	return min(int(count), len(topology.writableNodes))
+	plan := topology.code.planGroups(cmp.Or(ownRetention, clusterRetention), l.Total.getRetentionDemand(ownRetention))
+	return min(plan.count, len(topology.writableNodes))
 }
 
 // listGroups returns up to count usable groups of a retention, the largest first.
@@ -91,7 +87,7 @@ func (l *Load) listGroups(topology *Topology, ownRetention time.Duration, count 
 	var usable []sizedGroup
 	for key, bytes := range l.groupBytes {
 		if encoder, partner := topology.FindNode(key.encoder), topology.FindNode(key.partner); key.ownRetention == ownRetention &&
-			canTakeShards(encoder) && canTakeShards(partner) && topology.code.canPairRows(encoder, partner) {
+			topology.canTakeShards(encoder) && topology.canTakeShards(partner) && topology.code.canPairRows(encoder, partner) {
 			usable = append(usable, sizedGroup{key, bytes})
 		}
 	}
@@ -152,7 +148,7 @@ type CodedRequest struct {
 }
 
 // ChooseCodedNodeset returns the node for the first copies, the encoder, its partner and spares, on distinct machines. It
-// returns nil if the camera is not coded, or if too few nodes have space.
+// returns nil if the camera is not coded, or if the nodes are too few.
 func (l *Load) ChooseCodedNodeset(request CodedRequest) ([]string, *cluster.ParityGroup) {
 	camera, topology := request.Camera, request.Topology
 	window := l.GetParityWindow(topology, camera, request.ClusterRetention)
@@ -161,7 +157,7 @@ func (l *Load) ChooseCodedNodeset(request CodedRequest) ([]string, *cluster.Pari
 	}
 	l.addRecordLoad(camera, -1) // The new epoch replaces the current one.
 	defer l.addRecordLoad(camera, 1)
-	members := slices.DeleteFunc(slices.Clone(request.Subset), func(member Member) bool { return !canTakeShards(member.Node) })
+	members := slices.DeleteFunc(slices.Clone(request.Subset), func(member Member) bool { return !topology.canTakeShards(member.Node) })
 	groups := l.listCandidateGroups(request, members)
 	l.sortByDataLoad(members, topology.code, GetDemand(&camera.Spec).MainBytesPerSecond)
 	for _, member := range members {
@@ -208,7 +204,9 @@ func (l *Load) sortByDataLoad(members []Member, code Code, addedBytes int64) {
 	loads := make(map[*cluster.Node]float64, len(members))
 	for _, member := range members {
 		bytes := float64(l.recordBytes[member.Node.Name]) + float64(addedBytes)/2
-		if loads[member.Node] = bytes / getWeight(member.Node); bytes <= maxLocalLoad*member.LocalCapacityShare*totalBytes {
+		if loads[member.Node] = bytes / getWeight(member.Node); member.Node.Capacity.IsFull {
+			loads[member.Node] *= fullNodePenalty
+		} else if bytes <= maxLocalLoad*member.LocalCapacityShare*totalBytes {
 			loads[member.Node] = -1 / loads[member.Node]
 		}
 	}

@@ -24,6 +24,8 @@ type codedCluster struct {
 	topology *Topology
 	load     *Load
 	cameras  []*cluster.Camera
+	// largestEncoderShare is set by measureSpace: the part of the video that one group leaves on its encoder.
+	largestEncoderShare float64
 }
 
 // newCodedCluster gives each record machine a capture node. Only a converged one is on the same machine.
@@ -101,10 +103,16 @@ func (c *codedCluster) measureSpace(t *testing.T) (factor, fullestShare float64)
 		storedBytes[epoch.Nodeset[1]] += float64(size * segmentCount)
 	}
 	for group, journal := range journals {
+		var encoderBytes int64
+		for _, entry := range journal {
+			encoderBytes += int64(entry.StoredSize)
+		}
 		for _, manifest := range survey.Pack(group, journal) {
+			encoderBytes += manifest.RowBytes - manifest.SumDataBytes()
 			storedBytes[group.RowHolders[0]] += float64(manifest.RowBytes - manifest.SumDataBytes())
 			storedBytes[group.RowHolders[1]] += float64(manifest.RowBytes)
 		}
+		c.largestEncoderShare = max(c.largestEncoderShare, float64(encoderBytes)/videoBytes)
 	}
 	var totalBytes float64
 	for _, bytes := range storedBytes {
@@ -122,7 +130,7 @@ func TestAdmissionReservesWhatTheGroupsStore(t *testing.T) {
 				t.Parallel()
 				c := newCodedCluster(shape.machineCount, shape.rackCount, shape.cameraCount, isConverged)
 				factor, fullestShare := c.measureSpace(t)
-				reserved := c.topology.GetReservedCode().GetSpaceFactor(codedRetention, int64(shape.cameraCount))
+				reserved := c.topology.GetReservedCode().planGroups(codedRetention, c.load.Total.getRetentionDemand(0)).spaceFactor
 				t.Logf("%d groups store %.3f, admission reserves %.3f, and the fullest node has %.2f of the mean", len(c.load.groupBytes), factor, reserved, fullestShare)
 				require.LessOrEqual(t, factor, reserved)
 				if shape.machineCount >= 14 && shape.rackCount != 3 {
@@ -183,4 +191,41 @@ func TestVideoKeepsTwoCopiesWhereParityIsUnsafeOrSavesNothing(t *testing.T) {
 	older.FormatVersion = cluster.FormatVersion2
 	c.nodes[older.Name] = older
 	require.Zero(t, NewTopology(c.nodes).GetCode())
+}
+
+func TestEncodersFitTheirDisksAtTheLimitOfAdmission(t *testing.T) {
+	for _, cameraCount := range []int{60, 100, 150, 300} {
+		c := newCodedCluster(14, 0, cameraCount, false)
+		for diskBytes, isAdmitted := int64(1e12), false; !isAdmitted; diskBytes += diskBytes / 50 {
+			for name, node := range c.nodes {
+				node.Capacity.DiskBytes = diskBytes
+				c.nodes[name] = node
+			}
+			c.topology = NewTopology(c.nodes)
+			limits := c.topology.ComputeLimits(codedRetention)
+			limit := limits[slices.IndexFunc(limits, func(limit Limit) bool { return limit.Name == "disk_space" })]
+			isAdmitted = limit.GetUsage(c.load.Total) <= limit.Amount
+		}
+		for _, camera := range c.cameras {
+			c.load.ReplaceCamera(camera, &cluster.Camera{Owner: camera.Owner, Spec: camera.Spec})
+			camera.Epochs = nil
+		}
+		for index := range c.cameras {
+			c.openEpoch(index)
+		}
+		c.measureSpace(t)
+		videoBytes := float64(c.load.Total.MainBytesPerSecond) * codedRetention.Seconds()
+		require.LessOrEqual(t, c.largestEncoderShare*videoBytes, float64(c.nodes["record-0"].Capacity.DiskBytes), "%d cameras", cameraCount)
+	}
+}
+
+func TestFullClusterKeepsCoding(t *testing.T) {
+	c := newCodedCluster(14, 0, 60, false)
+	for name, node := range c.nodes {
+		node.Capacity.IsFull = true
+		c.nodes[name] = node
+	}
+	c.topology = NewTopology(c.nodes)
+	_, group := c.proposeEpoch(c.cameras[0])
+	require.NotNil(t, group, "two copies would keep the disks full")
 }

@@ -36,8 +36,6 @@ type Topology struct {
 	code, reservedCode  Code
 	recordNodesByDomain map[string][]*cluster.Node
 	recordDomains       []string // in order
-	// minRecordBandwidth is the lowest disk or network bandwidth that a writable node declares, or zero.
-	minRecordBandwidth float64
 }
 
 // NewTopology indexes nodes, which the caller must not modify afterwards.
@@ -100,11 +98,6 @@ func (t *Topology) indexRecordNodes() {
 	for index := range nodes {
 		node := &nodes[index]
 		t.recordNodesByDomain[node.GetFailureDomain()] = append(t.recordNodesByDomain[node.GetFailureDomain()], node)
-		for _, bandwidth := range []float64{node.Capacity.DiskBytesPerSecond, node.Capacity.NetworkBytesPerSecond} {
-			if bandwidth > 0 && node.CanTakeWork() {
-				t.minRecordBandwidth = min(cmp.Or(t.minRecordBandwidth, bandwidth), bandwidth)
-			}
-		}
 	}
 	t.recordDomains = slices.Sorted(maps.Keys(t.recordNodesByDomain))
 }

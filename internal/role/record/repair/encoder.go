@@ -136,7 +136,7 @@ func (r *Repairer) surveyJournal(ctx context.Context, epochs []*EpochInventory) 
 func (r *Repairer) storeStripe(ctx context.Context, manifest *parity.Manifest, address string) (err error) {
 	ctx, cancel := context.WithCancel(ctx) // Its end closes the connection.
 	defer cancel()
-	writer, local := coded.NewRowWriter(manifest), newRowAppender(r.Store)
+	writer, local := coded.NewRowWriter(manifest), newRowAppender(r.Store.AppendNewRow)
 	stream := newCopyStream(cluster.RepairTarget{Name: manifest.FirstRowHolders[1], Address: address}, frameNewRow)
 	sendChunk := func(item segment.Segment) error {
 		defer item.Body.Release()
@@ -206,12 +206,12 @@ func (r *Repairer) computeRows(ctx context.Context, manifest *parity.Manifest, b
 
 // rowAppender stores the chunks of a local row.
 type rowAppender struct {
-	store  *volume.Store
-	writes errgroup.Group
+	appendSegment func(segment.Segment, func(error))
+	writes        errgroup.Group
 }
 
-func newRowAppender(store *volume.Store) *rowAppender {
-	a := &rowAppender{store: store}
+func newRowAppender(appendSegment func(segment.Segment, func(error))) *rowAppender {
+	a := &rowAppender{appendSegment: appendSegment}
 	a.writes.SetLimit(maxPendingChunkCount)
 	return a
 }
@@ -220,7 +220,7 @@ func newRowAppender(store *volume.Store) *rowAppender {
 func (a *rowAppender) appendChunk(item segment.Segment) error {
 	a.writes.Go(func() error {
 		result := make(chan error, 1)
-		a.store.AppendShard(item, func(err error) { result <- err })
+		a.appendSegment(item, func(err error) { result <- err })
 		return <-result
 	})
 	return nil

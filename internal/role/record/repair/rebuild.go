@@ -192,7 +192,7 @@ func (r *Repairer) serveRowRequest(ctx context.Context, request rowRequest) (rpc
 	if err != nil {
 		return rpc.Empty{}, err
 	}
-	writer, local := coded.NewRowWriter(manifest), newRowAppender(r.Store)
+	writer, local := coded.NewRowWriter(manifest), newRowAppender(r.Store.AppendShard)
 	batches, batchContext := errgroup.WithContext(ctx)
 	batches.SetLimit(rowBatchCount)
 	var mutex sync.Mutex

@@ -132,6 +132,8 @@ func (r *Repairer) storeCopy(ctx context.Context, kind byte, payload *bufferpool
 	appendCopy := r.Store.AppendShard
 	if kind == frameSegment {
 		appendCopy = r.Store.AppendRepaired
+	} else if kind == frameNewRow {
+		appendCopy = r.Store.AppendNewRow
 	}
 	appendCopy(item, func(err error) {
 		r.receiveWindow.Release(weight)

@@ -19,6 +19,7 @@ type write struct {
 	checksum uint32 // of the stored bytes
 	isRepair bool
 	isShard  bool // see AppendShard
+	isNewRow bool // see AppendNewRow
 	mayEvict bool // set by admitLiveWrite
 	done     func(error)
 	reported atomic.Bool
@@ -58,6 +59,12 @@ func (s *Store) AppendRepaired(item segment.Segment, done func(error)) {
 // not charged to the camera's budget, within which it was coded.
 func (s *Store) AppendShard(item segment.Segment, done func(error)) {
 	s.submit(&write{Segment: item, isRepair: true, isShard: true, done: done})
+}
+
+// AppendNewRow is AppendShard for a chunk that will free a journal five times its size. While the cluster is short of space, it
+// evicts like a live write that was offered again.
+func (s *Store) AppendNewRow(item segment.Segment, done func(error)) {
+	s.submit(&write{Segment: item, isRepair: true, isShard: true, isNewRow: true, done: done})
 }
 
 func (s *Store) submit(pending *write) {

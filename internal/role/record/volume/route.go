@@ -44,7 +44,9 @@ func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 		return nil, ErrUnavailable
 	}
 	if !slices.ContainsFunc(writers, hasSpace) {
-		if pending.isRepair {
+		if pending.isNewRow && !s.isSpaceShort.Load() { // The headroom lasts until control has replaced the group.
+			return slices.MaxFunc(writers, func(a, b *writer) int { return cmp.Compare(a.disk.getAvailableBytes(), b.disk.getAvailableBytes()) }), nil
+		} else if pending.isRepair && !pending.isNewRow {
 			return nil, ErrDiskFull
 		}
 		return s.requestEviction(writers, pending, now)

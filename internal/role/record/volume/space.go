@@ -68,7 +68,7 @@ func (s *Store) admitLiveWrite(pending *write, now time.Time) bool {
 	if _, wasRefused := s.refusedAt[key]; !wasRefused {
 		s.refusedAt[key] = now
 	}
-	pending.mayEvict = now.Sub(s.refusedAt[key]) >= minEvictionDelay
+	pending.mayEvict = pending.isNewRow || now.Sub(s.refusedAt[key]) >= minEvictionDelay
 	return pending.mayEvict
 }
 
