@@ -58,5 +58,24 @@ The tests of the rewriting had covered a power loss during an eviction, and rate
 - A raise left the old charges in the account, so video within the new rate stayed in a higher tier until half of the allowance was restored: 3 segments here, and by calculation about 5 hours at 14 days.
   A raise now empties the account, which forgives one allowance, as a restart does.
 - A node that knows that it is cut off keeps reserved video reserved, also if the rate is lowered again before it reconnects.
-- Still open, as `tier-by-rate-at-arrival`: a raise that reaches a connected node 9 s late leaves 5 segments in the burst tier (4 s: none), and 12 of 20 segments that arrive after a lowering are not reserved.
-  The node knows neither when a rate began nor the earlier rates. The fix is for the writer to put the declared rate, or the tier, into each segment's header.
+- Left open then, as `tier-by-rate-at-arrival`: a raise that reaches a connected node 9 s late leaves 5 segments in the burst tier (4 s: none), and 12 of 20 segments that arrive after a lowering are not reserved.
+  The node knows neither when a rate began nor the earlier rates.
+
+## Restoring two guarantees
+
+The tiers lost video that the rewriting had kept. Camera A, within its budget, lost its busy period beside camera B. And an over-rate camera kept 67 scattered segments of its last 100 instead of its newest 50.
+
+| problem | options | chosen |
+| --- | --- | --- |
+| A and B look alike on one node | A volume for each suspect camera: a fleet that is declared too low would cost a seek for each segment. Rewriting burst volumes: falls behind on a busy disk again. Control's sum. | Control's full audit already has every epoch's runs, and now also the mean segment size. It sets `Camera.IsOverBudget`. A burst volume is evicted early only when all its cameras are over budget. |
+| The newest video | Excess volumes had only the surplus, so the reserved share could not be evicted. | During a shortage all video of a camera that is over budget goes to excess volumes, oldest out first. The test has bb87e2b's assertion again. |
+| The rate at arrival | The rate in each header: a new header version, and a writer that is cut off is as wrong as a record node. | Control keeps eight former rates. Video counts at the highest rate since its capture, and a raise that arrives late makes the volumes of that time reserved. |
+
+- I first sent all video of an over-budget camera to excess volumes, whatever the space. With parity that is ruinous: a fleet at 1.1 times its rate would go from 1.4 to 2.2 bytes a byte and so cause the
+  shortage. Only the surplus goes there while space lasts.
+- Then I sent nothing there without a shortage, and a restart forgot the offender, because the account is in memory. The surplus of an over-budget camera is excess in any case.
+- Offenders in shared volumes would all keep the same time, so one at 3 times its rate would take the budget of one at 1.25. Volumes are separated by overrun, and ranked by age times overrun.
+- Relabelling a volume changed only the catalog, which is appended without a sync. A test's power loss undid it, so the catalog is now replaced.
+
+**What remains.** For one retention after a camera exceeds its budget, its older reserved video stays while newer excess can go. Excess has two copies, so beside coded video a camera at twice its rate keeps about a third
+of the retention. If a live write finds no space and no excess, burst volumes still go before reserved ones.

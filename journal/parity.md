@@ -1,6 +1,6 @@
 # Parity in place of the second copy
 
-**State.** `internal/role/record/parity` has the decisions and their simulation. No role calls it, and every segment still has two whole copies.
+**State.** `internal/role/record/parity` has the decisions and their simulation. [Parity in the product](parity-integration.md) says how the roles use it, and what changed on the way.
 
 **Problem.** Disks are the largest cost. Two copies take 2.03 raw bytes for each byte of video (measured on 12 record processes), and 6,000 cameras for 14 days take 96 record machines without named racks,
 104 in twelve and 144 in three. Two machines that fail together share video in 48% of the pairs (computed), and then lose a camera's whole history.
@@ -74,17 +74,3 @@ in turn, or the one with the least `total + k × bytes from its machine + k/2 ×
 
 One group for each machine beats two. Small clusters are the hard case: a machine serves one column, so twelve equal machines fill ten columns badly, and few cameras cannot fill several groups. Reaching 1.3 on
 14 machines with few cameras probably needs groups of exactly ten data machines that rotate over time, without the local first copy. That was not tried.
-
-## Remaining steps
-
-No copy may be dropped before step 5.
-
-1. `Epoch` fields for the group, groups in `ChooseNodeset`, and `cluster.GetRedundancy` from the topology: 10+2, at most three fewer columns than machines, two shards a rack, and two copies below six machines.
-   A first copy on the camera's own machine leaves the group as the only free choice.
-2. Journal volumes, as one more `deletionClass`; row files; the encoder. `Store.tryEnqueue` must ignore journal extents, or a move to a data volume writes nothing. Only `tierReserved` may be coded, because eviction
-   by tier is local. The two holders classify independently, so the data node's inventory must omit its other tiers from `Node.Data`.
-3. Decoding reads, and coded runs in lists, tails and the loss audit. A reader's hedge after 100 ms would start about 19 reads on a parity node.
-4. Stripe repair and status; the reclaim time, for each retention; three copies for holds. `dropOverdueExtents` must hide expired segments from users and keep them for decoding. A lengthened camera's video
-   outlives its stripe, so it needs what held video gets. Repair needs a default of 400 MB/s.
-5. The drop.
-6. Admission, the projection and `faircam plan`, through `Redundancy.GetSpaceFactor`.

@@ -1,0 +1,43 @@
+# Parity in the product
+
+**Problem.** [The core](parity.md) decides stripes in a simulation. Record nodes, control and readers had to use it without a second storage engine, and without a moment at which video has less protection than two copies.
+
+## Decisions
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Where rows are stored | Row files, with their own quota, scrub, recovery and crash tests | As segments of a reserved camera name, in volumes of their own tier. They get all of that from the volume store. |
+| When a stripe may be deleted | A reclaim time beside the expiry time, with expired segments hidden from users and kept for decoding | One time. Control rounds the expiry time down to a window, and advances it past a stripe only when reports show two copies of whatever outlives the stripe. Windows are powers of two, so those of different retentions nest. Video stays up to one window longer. |
+| Order within a column | By camera, which seeks through the journal once for each camera | By 16 s slices of time, so the encoder reads the journal nearly in file order |
+| Stripes for a window | One, with the padding of the longest column. Cutting at the shortest column gave 1.25. | Up to three of equal length: 1.22 (simulated, 65 machines in 12 racks) |
+| Loading manifests | All at the start of a node, or one for each list | A summary beside each row is loaded at the start. A list asks for copies first, and reads manifests only where no copy answers. |
+| Who decodes for repair | The partner of each stripe: 43 hours for a machine (modelled) | The destination, which changes every 12 hours of video. The encoder and the partner each direct half of the stripes. |
+| Cameras in a group | 48: 1.29 to 1.31 raw bytes a byte on 14 machines | 72. More cameras fill the columns more evenly. |
+| A rack that stays down | New stripes that tolerate only machines, to admit more cameras in three racks | Not built. New stripes always tolerate a domain, and three racks still need 144 machines. |
+| Assessment in each round | Every stripe | Only the stripes whose shards changed since the last round |
+
+## Results
+
+`BenchmarkParity`, 14 record processes, 150 cameras, a retention of 10 minutes: two copies take 2.046 raw bytes a byte, and the recording lag is 1.3 to 1.4 s with and without parity.
+docs/performance.md has the current figures.
+
+`BenchmarkErasureUnderLoad`, 18 machines in six racks: two machines and then a rack were erased. All 4,733 coded segments read back identical, playback started in 46 and 54 ms, repair took 25 and 23 s,
+and the lag stayed under 1.3 s. `BenchmarkCodedVideoThroughItsLifetime` adds six power losses, a decommission, a hold one second before the expiry, and both changes of retention.
+In a rolling upgrade of eight nodes from bb87e2b, nothing was coded before the cluster version changed.
+
+## What failed
+
+1. **Full encoders turned parity off, which filled the rest.** With 60 cameras on 14 nodes at 94% of the admission limit, one or two groups put all journals and rows on a few nodes. Those filled, control
+   took them for unusable, new epochs got two copies, and a cluster admitted for 1.3 evicted for ever. No test saw it, because each had ample space. Now the number of groups follows the encoders' space and bandwidth,
+   admission counts the granularity of small groups, a full node stays usable for coding, and a row may evict as a live write does. The lesson: once admission counts parity, falling back to two copies is not the safe choice.
+   At 98% of the limit, 150 cameras then ran without loss.
+2. **A mutation escaped.** After the core changed, overlapping rounds were not caught in 4,000 seeds. The simulation had no stall between a round's verdict and its drop. With one, seed 861 catches it.
+3. **The study's 400 MB/s was too little.** It gave 17.5 to 26.7 hours for a machine and 2.95 for a disk. Decoding may now use four times `--repair-rate`.
+
+## Limits
+
+- Shortening one camera's retention gives its whole group's stored video second copies. Encoding the rest again would avoid that.
+- Video whose two rows are lost, or which was recorded with too few machines, keeps two copies until it expires.
+- Video without a retention, and video beyond a camera's budget, is not coded.
+- The frames before the expiry time that lead to the first retained keyframe have one copy, once their stripe has expired.
+- Journals share the video disks. Neither the encoder nor decoding was run under the hard disk model; the rebuild's model assumes that the disks deliver the rate limit.
