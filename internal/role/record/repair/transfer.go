@@ -130,9 +130,10 @@ func (r *Repairer) storeCopy(ctx context.Context, kind byte, payload *bufferpool
 	}
 	isEvacuated := r.hasDecommissioningMember(header)
 	appendCopy := r.Store.AppendShard
-	if kind == frameSegment {
+	switch kind {
+	case frameSegment:
 		appendCopy = r.Store.AppendRepaired
-	} else if kind == frameNewRow {
+	case frameNewRow:
 		appendCopy = r.Store.AppendNewRow
 	}
 	appendCopy(item, func(err error) {
