@@ -97,7 +97,9 @@ func (r outputRoutes) deleteOutput(call *request, input *OutputChange) (*noConte
 func (r outputRoutes) testOutput(call *request, input *OutputPath) (*noContent, error) {
 	err := r.service.TestOutput(call, input.Name)
 	if err != nil && !errors.Is(err, controlclient.ErrNotFound) {
-		return nil, newProblem(http.StatusBadGateway, "output %q did not accept the test message: %v", input.Name, err)
+		problem := newProblem(http.StatusBadGateway, "output %q did not accept the test message: %v", input.Name, err)
+		problem.Resource = "receiver" // The console shows the detail of a server error only with a Resource.
+		return nil, problem
 	}
 	return nil, err
 }

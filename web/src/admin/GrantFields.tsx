@@ -13,21 +13,6 @@ const ROLE_HINTS: Record<Role, string> = {
 
 /** The role and the site limit of a user or a token. */
 export function GrantFields({ grant, onChange }: { grant: Grant; onChange: (grant: Grant) => void }) {
-  const [siteText, setSiteText] = useState(grant.sites.join('\n'));
-  const knownSites = new Set(coverage.value.data?.sites.map(({ site }) => site));
-  const unknownSites = grant.sites.filter((site) => !knownSites.has(site));
-
-  function changeSites(text: string) {
-    setSiteText(text);
-    onChange({
-      ...grant,
-      sites: text
-        .split('\n')
-        .map((line) => line.trim())
-        .filter(Boolean),
-    });
-  }
-
   return (
     <>
       <SelectField
@@ -37,21 +22,41 @@ export function GrantFields({ grant, onChange }: { grant: Grant; onChange: (gran
         value={grant.role}
         onChange={(role) => onChange({ ...grant, role })}
       />
-      <Field
-        label="Sites"
-        hint={
-          unknownSites.length > 0
-            ? `No camera has this site: ${unknownSites.join(', ')}`
-            : 'One per line. Empty means all sites.'
-        }
-      >
-        <textarea
-          rows={3}
-          placeholder="All sites"
-          value={siteText}
-          onInput={(event) => changeSites(event.currentTarget.value)}
-        />
-      </Field>
+      <SitesField sites={grant.sites} onChange={(sites) => onChange({ ...grant, sites })} />
     </>
+  );
+}
+
+export function SitesField({ sites, onChange }: { sites: string[]; onChange: (sites: string[]) => void }) {
+  const [siteText, setSiteText] = useState(sites.join('\n'));
+  const knownSites = new Set(coverage.value.data?.sites.map(({ site }) => site));
+  const unknownSites = sites.filter((site) => !knownSites.has(site));
+
+  function changeSites(text: string) {
+    setSiteText(text);
+    onChange(
+      text
+        .split('\n')
+        .map((line) => line.trim())
+        .filter(Boolean),
+    );
+  }
+
+  return (
+    <Field
+      label="Sites"
+      hint={
+        unknownSites.length > 0
+          ? `No camera has this site: ${unknownSites.join(', ')}`
+          : 'One per line. Empty means all sites.'
+      }
+    >
+      <textarea
+        rows={3}
+        placeholder="All sites"
+        value={siteText}
+        onInput={(event) => changeSites(event.currentTarget.value)}
+      />
+    </Field>
   );
 }

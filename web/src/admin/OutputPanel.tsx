@@ -1,4 +1,5 @@
-import { dismissRefusals, retryRefusals } from '../api/commands';
+import { Plus } from 'lucide-preact';
+import { deleteOutput, dismissRefusals, retryRefusals, testOutput } from '../api/commands';
 import { queryOutputs, queryRefusals } from '../api/queries';
 import type { Output } from '../api/types';
 import { formatCount, formatDateTime, formatIdentifier, formatServerMessage } from '../lib/format';
@@ -10,6 +11,8 @@ import { ConfirmButton, Dialog, openDialog } from '../ui/Dialog';
 import { ErrorMessage, StatusLabel, type Severity } from '../ui/indicators';
 import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
+import { useAction } from '../ui/use-action';
+import { OutputDialog } from './OutputDialog';
 
 /** A receiver is contacted only for events, so a delivery says nothing about any later time. */
 function getOutputHealth({ failing_since, refused_count, last_delivered_at }: Output): {
@@ -44,16 +47,51 @@ const COLUMNS: Column<Output>[] = [
   },
 ];
 
+async function sendTestMessage(name: string): Promise<void> {
+  await testOutput(name);
+  openDialog(
+    <Dialog title={`Output ${name}`}>
+      <p>The receiver accepted the test message.</p>
+    </Dialog>,
+  );
+}
+
 export function OutputPanel() {
   const { data, error } = useQuery(queryOutputs(), 2 * SECOND);
+  const test = useAction();
+  const renderActions = (output: Output) => (
+    <>
+      <Button
+        variant="plain"
+        disabled={test.isPending}
+        onClick={() => test.run(`Test output ${output.name}`, () => sendTestMessage(output.name))}
+      >
+        Test
+      </Button>
+      <Button variant="plain" onClick={() => openDialog(<OutputDialog output={output} />)}>
+        Edit
+      </Button>
+      <ConfirmButton
+        label="Remove"
+        target={`output ${output.name}`}
+        consequence="Its undelivered events are never sent."
+        onConfirm={() => deleteOutput(output)}
+      />
+    </>
+  );
+  const toolbar = (
+    <Button icon={Plus} variant="primary" onClick={() => openDialog(<OutputDialog />)}>
+      Add output
+    </Button>
+  );
   return (
-    <Panel title="Webhooks and MQTT brokers">
-      <ErrorMessage error={error} />
+    <Panel title="Webhooks and MQTT brokers" toolbar={toolbar}>
+      <ErrorMessage error={error ?? test.error} />
       <Table
-        columns={COLUMNS}
+        columns={[...COLUMNS, { title: '', width: '180px', isRightAligned: true, render: renderActions }]}
         items={data}
         getKey={({ name }) => name}
-        emptyTitle="No outputs. Add one with faircam output add."
+        emptyTitle="No outputs"
       />
     </Panel>
   );

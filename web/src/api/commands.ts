@@ -101,6 +101,11 @@ export const createToken = (body: Grant & { name: string; user?: string; ttl_sec
 
 export const revokeToken = (id: string) => requestJson('DELETE', encodePath`/tokens/${id}`);
 
+export const putOutput = (name: string, body: Partial<api.Output>, etag?: string) =>
+  requestJson<api.Output>('PUT', encodePath`/outputs/${name}`, { body, headers: requireVersion(etag) });
+export const deleteOutput = ({ name, etag }: api.Output) =>
+  requestJson('DELETE', encodePath`/outputs/${name}`, { headers: requireVersion(etag) });
+export const testOutput = (name: string) => requestJson('POST', encodePath`/outputs/${name}/test`);
 export const retryRefusals = (output: string) =>
   requestJson<unknown>('POST', encodePath`/outputs/${output}/refusals/retry`);
 export const dismissRefusals = (output: string) =>
