@@ -155,6 +155,32 @@ test('the most urgent alert is named on every screen, although a normal one is n
   await expect.poll(() => page.locator('.new-alert-notice').innerText()).toContain('South · south-');
 });
 
+test('the top bar keeps the account button in view beside an announced alert', async () => {
+  await cluster.putUser('supervisor.of.the.night.shift', 'admin');
+  const page = await signInWithPassword(cluster.readClusterFile().api_url, 'supervisor.of.the.night.shift');
+  await openScreen(page, 'Holds');
+  await page.locator('.new-alert-notice').waitFor();
+  for (const width of [1100, 1400, 1570, 1750]) {
+    await page.setViewportSize({ width, height: 800 });
+    const account = await page.getByTitle('Account').boundingBox();
+    expect((account?.x ?? NaN) + (account?.width ?? NaN), `at ${width} pixels`).toBeLessThanOrEqual(width);
+    expect((await page.locator('.new-alert-notice').boundingBox())?.width, `at ${width} pixels`).toBeGreaterThan(120);
+  }
+});
+
+test('a filter outlasts a reload, and the arrow keys work after a note and a shortcut', async () => {
+  const page = await signIn();
+  await page.getByRole('searchbox').fill('north');
+  await page.reload();
+  await getRow(page, 'north-5').first().click();
+  expect(await getAlertRows(page, 'south').count()).toBe(0);
+  await page.route('**/acknowledge*', (route) => route.fulfill({ status: 403, json: { detail: 'refused' } }));
+  await page.keyboard.type('seen');
+  await page.keyboard.press('Alt+a');
+  await page.getByText('refused').waitFor();
+  expect(await page.getByLabel('Note').evaluate((note) => note === document.activeElement)).toBe(false);
+});
+
 test('an action that fails after another alert was selected is reported', async () => {
   const page = await signIn();
   await page.route('**/acknowledge*', async (route) => {

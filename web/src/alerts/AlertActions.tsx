@@ -37,7 +37,9 @@ export function AlertActions({ alert }: { alert: TrackedAlert }) {
       submitDraft(alert, action, isFalseAlarm),
     );
   const bindAction = (action: AlertAction, isAllowed: boolean) => (event: KeyboardEvent) => {
-    if (isAllowed && !isPending && !event.repeat) submitAction(action);
+    if (!isAllowed || isPending || event.repeat) return;
+    noteRef.current?.blur(); // The arrow keys then move to the next alert.
+    submitAction(action);
   };
   useShortcuts({
     'alt+a': bindAction('acknowledge', isOpen),

@@ -1,6 +1,7 @@
 import { Play } from 'lucide-preact';
 import { SourceTitle } from '../camera/CameraTitle';
-import { formatIdentifier, formatSite, formatTime } from '../lib/format';
+import { formatDateTime, formatDay, formatIdentifier, formatSite, formatTime } from '../lib/format';
+import { getNow } from '../state/clock';
 import { Age } from '../ui/indicators';
 import { findStateUpdate, type TrackedAlert } from './alert-set';
 import { describeIntrusion } from './alert-text';
@@ -45,7 +46,11 @@ export function AlertRow({ alert, isSelected }: { alert: TrackedAlert; isSelecte
       </div>
       <div class="align-right">
         <Age since={alert.time} />
-        <div class="muted">{formatTime(alert.time)}</div>
+        <div class="muted">
+          {formatDay(alert.time) === formatDay(getNow())
+            ? formatTime(alert.time)
+            : formatDateTime(alert.time).slice(5, -3)}
+        </div>
       </div>
       <a class="button" href={buildPlaybackLink(alert)} title="Play from 10 s before">
         <Play size={13} />

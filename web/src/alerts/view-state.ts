@@ -1,9 +1,10 @@
-/** The filter and selection of the Alerts screen. They persist while the operator is on another screen. */
+/** The filter and selection of the Alerts screen. They outlast a change of screen, and the filter a reload. */
 import { batch, computed, signal } from '@preact/signals';
 import { PRIORITIES, type Alert, type Priority } from '../api/types';
 import { clamp } from '../lib/math';
 import { createMatcher } from '../lib/search';
 import { containsTime } from '../lib/time';
+import { createDraftStore } from '../state/drafts';
 import type { TrackedAlert } from './alert-set';
 import { alerts } from './store';
 
@@ -21,7 +22,8 @@ export interface AlertFilter {
 }
 
 export const DEFAULT_FILTER: AlertFilter = { state: 'unresolved', minimumPriority: 'normal', search: '' };
-export const alertFilter = signal(DEFAULT_FILTER);
+const filterDrafts = createDraftStore<AlertFilter>('filters');
+export const alertFilter = computed(() => filterDrafts.getDraft('alerts') ?? DEFAULT_FILTER);
 /** The selected alert as it was when it was selected. Null once a filter has hidden it. */
 const selection = signal<Alert | null | undefined>(undefined);
 /** The row index of each alert while the pointer is over the list. */
@@ -83,7 +85,7 @@ const isListed = (id?: string) => listedAlerts.value.some((alert) => alert.id ==
 export function changeFilter(filter: AlertFilter): void {
   batch(() => {
     releaseOrder();
-    alertFilter.value = filter;
+    filterDrafts.setDraft('alerts', filter);
     if (!isListed(selectedAlert.value?.id)) selection.value = null;
   });
 }

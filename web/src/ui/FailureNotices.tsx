@@ -10,10 +10,20 @@ export function reportFailure(message: string): void {
 
 /** Lists the failed actions whose controls left the screen before the reply. */
 export function FailureNotices() {
-  return failures.value.map((message) => (
-    <div key={message} class="message row" data-severity="danger" role="alert">
-      <span class="grow">{message}</span>
-      <Button onClick={() => (failures.value = failures.value.filter((other) => other !== message))}>Dismiss</Button>
+  if (failures.value.length === 0) return null;
+  return (
+    <div class="failure-notices">
+      {failures.value.toReversed().map((message) => (
+        <div key={message} class="message row" data-severity="danger" role="alert">
+          <span class="grow">{message}</span>
+          <Button onClick={() => (failures.value = failures.value.filter((other) => other !== message))}>
+            Dismiss
+          </Button>
+          {failures.value.length > 1 && (
+            <Button onClick={() => (failures.value = [])}>{`Dismiss all ${failures.value.length}`}</Button>
+          )}
+        </div>
+      ))}
     </div>
-  ));
+  );
 }
