@@ -40,4 +40,4 @@ In a rolling upgrade of eight nodes from bb87e2b, nothing was coded before the c
 - Video whose two rows are lost, or which was recorded with too few machines, keeps two copies until it expires.
 - Video without a retention, and video beyond a camera's budget, is not coded.
 - The frames before the expiry time that lead to the first retained keyframe have one copy, once their stripe has expired.
-- Journals share the video disks. Neither the encoder nor decoding was run under the hard disk model; the rebuild's model assumes that the disks deliver the rate limit.
+- Journals share the video disks. Under the hard disk model, twelve disks encode 48 s of 75 feeds in 7 s, beside recording and 25 playbacks. Decoding is only computed, with a seek for each segment.

@@ -20,7 +20,7 @@ type Segment struct {
 	End            time.Time `json:"end"`
 	Size           int64     `json:"size"`
 	CRC32C         uint32    `json:"crc32c" format:"int64"`
-	Machines       []string  `json:"machines" doc:"The machines that are known to hold a copy or its parity."`
+	Machines       []string  `json:"machines" doc:"Machines that hold a copy or its parity. One that answered late may be missing."`
 	ParityMachines []string  `json:"parity_machines,omitempty" doc:"Those of machines that hold only parity, from which the segment can be rebuilt."`
 	// TimeErrorMillis is segment.AssumedTimeError for a segment that has no stored time error.
 	TimeErrorMillis int64 `json:"time_error_ms" doc:"Each frame was captured at its stored time, or up to this many milliseconds earlier."`

@@ -67,7 +67,7 @@ type Storage struct {
 
 // Repair is the progress of restoring two copies, or parity.
 type Repair struct {
-	SingleCopyBytes   int64   `json:"single_copy_bytes"`
+	SingleCopyBytes   int64   `json:"single_copy_bytes" doc:"Video that one more failure would lose: it has one copy, or its stripe lacks two shards."`
 	PendingBytes      int64   `json:"pending_bytes" doc:"Still to copy, including the data of decommissioning nodes."`
 	SingleDomainBytes int64   `json:"single_domain_bytes" doc:"Video whose two copies share a failure domain. It gets a third in another, as space allows. Also coded video that survives two machines and not every failure domain."`
 	CopiedBytes       int64   `json:"copied_bytes"`

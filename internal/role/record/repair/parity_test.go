@@ -409,3 +409,16 @@ func TestStripeThatHasLostThreeShardsIsReportedLost(t *testing.T) {
 		require.Greater(t, encoder.store.GetRemovalCount(), removalCount, "control starts an audit")
 	})
 }
+
+func TestShardsThatWaitForTheirMachineCountAsPendingBytes(t *testing.T) {
+	t.Parallel()
+	runCodedCluster(t, codedNodes, func(t *testing.T, c *testCluster) {
+		c.codeVideo()
+		c.requireHealthy(codedVideoBytes)
+		c.killMember("data-0")
+		c.applyPolicies()
+		time.Sleep(time.Second)
+		pendingBytes, _ := c.sumReports()
+		require.GreaterOrEqual(t, pendingBytes, int64(codedVideoBytes/len(codedCameras)))
+	})
+}

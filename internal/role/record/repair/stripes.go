@@ -275,8 +275,11 @@ func (r *round) countStripe(stripe *coded.Stripe, assessment parity.Assessment) 
 	if assessment.Repairer != r.Name {
 		return
 	}
-	if len(assessment.Transfers) == 0 && assessment.IsPending && assessment.IsShortOfSpace {
-		r.unplacedBytes += stripe.Stripe.RowBytes
+	if len(assessment.Transfers) == 0 && assessment.IsPending { // It waits for space, or for a member's return.
+		r.backlog.PendingBytes += int64(assessment.IncompleteShardCount) * stripe.Stripe.RowBytes
+		if assessment.IsShortOfSpace {
+			r.unplacedBytes += stripe.Stripe.RowBytes
+		}
 	}
 	dataBytes := stripe.Stripe.SumDataBytes()
 	switch {
