@@ -2,6 +2,8 @@ package capture
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -20,6 +22,7 @@ type runTimeFile struct {
 	path       string
 	// previousEnd is the time that an earlier process saved, or zero.
 	previousEnd clock.Time
+	isWritten   bool // by this process
 }
 
 func openRunTimeFile(fileSystem vfs.FS, path string) runTimeFile {
@@ -32,10 +35,23 @@ func openRunTimeFile(fileSystem vfs.FS, path string) runTimeFile {
 func (s *services) saveRunTime(ctx context.Context) {
 	for tick.Sleep(ctx, runTimeSaveInterval) {
 		if s.env.Clock.IsSynchronized() {
-			text := strconv.AppendInt(nil, int64(s.env.Clock.Now()), 10)
-			_ = vfs.ReplaceFile(s.runTime.fileSystem, s.runTime.path, text) // The next interval repeats it.
+			_ = s.runTime.saveTime(s.env.Clock.Now()) // The next interval repeats it.
 		}
 	}
+}
+
+// saveTime replaces the file once, and then overwrites it, which needs no new inode. The text has a fixed size within one sector.
+func (f *runTimeFile) saveTime(now clock.Time) (err error) {
+	defer func() { f.isWritten = err == nil }()
+	text := fmt.Appendf(nil, "%019d", int64(now))
+	if !f.isWritten {
+		return vfs.ReplaceFile(f.fileSystem, f.path, text)
+	}
+	file, err := f.fileSystem.Open(f.path, vfs.Write)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.WriteBuffers(0, text), file.Sync(), file.Close())
 }
 
 // findOwnerlessStart returns when the camera's last writer stopped running, or zero if it still runs or that is unknown.
