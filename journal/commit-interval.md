@@ -22,3 +22,15 @@ busy machine that margin is already used. At 150 IOPS with a full read queue a c
 
 Twenty commits a second are 40 of a hard disk's 150 operations. A node with many hard disks and heavy playback can raise
 `--commit-interval` to 100 ms.
+
+## Four ticks on a lightly loaded node
+
+On one thread, a commit's two blocking calls hand the processor to another thread and back, and keep the runtime's monitor awake. Builds ran at the same time on the same CPUs; the figures are µs for a camera-second.
+
+| change | without / with | lag, p50 |
+| --- | --- | --- |
+| 100 ms everywhere, converged | 2,833 / 2,674; 3,211 / 3,034; 3,500 / 3,276, or 6% | +35 to 63 ms |
+| **Only with spare processors and a commit under one tick, after the tick's other work** | 3,383 / 3,263; 3,705 / 3,642, or 3%. Dedicated record nodes: 1,072 / 961. | +12 to 28 ms |
+
+The condition keeps the margin to the hedge wherever it is in use: on slow disks, and while a backlog drains. The lag of the first row was twice the expected 24 ms. The likely cause is that the writer's timer and the
+cameras' fire at one tick, and one yield does not outlast a round, since Go serves the global queue every 61 switches. The writer now yields until nothing else is runnable. By itself that gained no CPU.

@@ -56,3 +56,16 @@ Afterwards half of the remaining context switches were the monitor thread, which
 
 The monitor also takes the processor back from a blocking disk call, so on one thread a commit stalls the process for up to twice the slack. Hence 2 ms, and only for
 capture and detect processes: by arithmetic, it would limit a dedicated record node with four cores to about 1,300 blocking reads a second. A slack for that one thread would be better, but setting another thread's needs `CAP_SYS_NICE`.
+
+## Calls at ticks
+
+gRPC took 370 of a converged machine's 3,450 µs for a camera-second, with the stack growth of its handlers, and most calls were copies of alerts' positions. `rpc.Method.CallAtTicks` sends one frame each way on a connection of its own,
+which both ends read at ticks, and within a process through memory. The caller writes and reads itself, so there is no multiplexing and no goroutine. Only exchanges that read nothing use it: a copy is in the holder's socket
+when its sender dies, whereas a new lane waits for a read. In later profiles gRPC takes 185 µs and these calls 100. The write lane of replication could have carried them without a connection, but would have tied the event log to the video log.
+
+**Failed: one poller for all sockets.** Most reads at a tick find nothing, so one goroutine asked each socket for its unread bytes and woke only the readers that had some. With eight machines the readers saved 50 µs and the poller
+took 38. With ten it was 7 to 10% worse, and lag rose by 18 ms, presumably because the readers now ran after the disk's writer and missed its commit.
+
+## The probe of the CPU wait
+
+The 2 ms of timer slack and the [probe](cpu-shortage.md) were each tuned without the other. See [the bug](bugs/slow-disks-lowered-sampling.md).
