@@ -95,3 +95,38 @@ Detection used only about 0.3 fewer cores at nice 7 than at 5, so part of that l
   The loop is 9 to 18% slower only when other cores are busy. It was left alone.
 - Encoder threads at a lower priority were rejected on paper. A descheduled thread delays every stop of the world, and a segment
   that waits for its setup cannot spool, so a setup that waits for more than about 6 s loses frames.
+
+## The storm's own seconds
+
+Cores at half size on 16 CPUs (`0027c08f`), from a profile of all CPUs. The cameras return at second 0.
+
+| second | setups and encoding | other capture | detection | record | gateway and checker | simulator | control | idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 0.5 | 0.9 | 2.0 | 0.6 | 1.0 | 0.5 | 0.3 | 9.9 |
+| 1 | 8.4 | 1.7 | 2.4 | 0.9 | 0.9 | 0.9 | 0.3 | 0.5 |
+| 2 to 4 | 5.9 | 2.4 | 3.3 | 1.3 | 1.2 | 1.2 | 0.4 | 0.2 |
+| 6 to 8 | 6.1 | 2.0 | 1.7 | 2.5 | 2.0 | 0.8 | 0.3 | 0.4 |
+
+The twelve encoder slots were occupied throughout, and each ran at half speed. Detection kept 3.3 cores in spite of its nice value, twice what its floor needs. The other 16 CPUs were overloaded, which hinders the kernel's
+load balancing, but the first table of this entry has the same ratio on a whole machine. Shedding began only after 4 s, because it ignores the cameras whose setup is pending.
+
+A model of one node with 200 cameras gives the worst lag, in s, by the cores that its slots get:
+
+| order | 1.6 | 1.8 | 2.0 | 2.4 | 3.0 |
+| --- | --- | --- | --- | --- | --- |
+| Setups get half, as built | 6.3 | 4.8 | 3.9 | 2.3 | 1.7 |
+| Setups before the returning cameras' segments, 3 to 1 | 5.9 | 4.5 | 3.4 | 2.5 | 1.8 |
+| The oldest work of the returning cameras first | 5.5 | 4.1 | 3.3 | 2.2 | 1.8 |
+
+A tenth more CPU gains more than the best order, and that order would let flapping cameras delay a healthy one that has just reconnected. So the order stays, and **shedding starts when the setups lack CPU:** their number times their
+recent excess over their CPU time is 0.5 s for each slot. The queue's length alone would also shed on a dedicated capture machine, where that frees nothing and slows the healthy cameras' alerts.
+
+| full size, alternating on an idle host | worst lag, s | RSS growth, MiB | passed |
+| --- | --- | --- | --- |
+| `075311dd` | 6.1, 5.7, 5.6 | 509, 546, 530 | 0 of 3 |
+| With the early shedding | 5.0, 5.7, 3.4 | 570, 586, 455 | 1 of 3 |
+
+The floor is reached 1.5 s sooner. One pair at half size beside other work had given the opposite result, 3.0 against 4.2 s.
+
+**Memory** now also exceeds the checker's 512 MiB. With 80 cameras a node, the pool grew by 220 MiB: 100 in waiting and written segments, 45 in other large buffers, presumably live view's keyframes, 25 in open segments, which now all
+fill at once, and 50 or more in idle buffers of sizes that the storm does not use.

@@ -253,3 +253,53 @@ work in capture nodes. The late segments were waiting for storage, and the busie
 
 **Playback** through a gateway is unchanged within the noise: 1.9 to 2.3 GB/s against 1.7 to 2.7 for 32 clients, and 63 ms for one client's 30 s. Gateways take 1.1 to 1.3 CPU seconds
 for each GB in both builds, and record nodes 0.6 to 0.8 instead of 0.8 to 1.0.
+
+## The roofline of `compare`
+
+Two capture and four record nodes with 300 main streams, in µs for a camera-second of 500 kB, on a Zen 5 VM. The limit is each necessary step at its best of seven rounds in a microbenchmark. The profile is of `08720e88` on the same host while it was busy, with 3,500 µs
+against 2,270 when idle.
+
+| step | passes | limit | profile |
+| --- | --- | --- | --- |
+| Read the camera's socket five times | 1 | 30 | 118 |
+| Parse 357 packets, and copy them into a frame | 1 | 10 | 105 |
+| Start code scan | 1 | 26 | 83 |
+| Copy into the open segment's chunks, and join them | 2, of which 1 is necessary | 24 | 150 |
+| CRC32C: the plaintext, again after the encryption, and the ciphertext | 3 | 61 | 122 |
+| AES-GCM | 1 | 105 | 203 |
+| HighwayHash, at the writer and two record nodes | 3 | 186 | 235 |
+| Send and receive two copies | 4 | 176 | 553 |
+| Direct write and `fdatasync` of two copies, 20 commits a second on each node | 0 | 86 | 235 |
+| Wakeups: 41 a second in six processes; in the profile, the scheduler and the monitor thread | | 90 | 381 |
+| Eight messages, with their TLS and system calls | | 10 | 400 |
+| Timing, live view, supervision, the backlog and the index | | | 600 |
+| Control, gateway and idle detect nodes | | | 316 |
+| **Sum** | | **800** | **3,500** |
+
+The limits of the first two rows and of the messages are estimates. No step has a page fault or uses the page cache. 3.5 times MediaMTX is 1,310 µs on the idle host, or 1.6 times the limit.
+
+**The host explains the gap in the passes.** The same GCM call took 100 µs at best, 150 at the median and 200 to 250 at the 83rd percentile, whether its buffers were cold or warm, separate or the same, and after a sleep or not. The vCPUs share their cores. So keeping a
+segment in the cache has little to gain, and the earlier attempts at that were right to find nothing.
+
+| change | without / with, at the same time on the same CPUs | gain |
+| --- | --- | --- |
+| A write's messages without reflection | 2,580 / 2,408; 2,812 / 2,655 | 6% |
+| [Huge pages](huge-pages.md) | 2,408 / 2,307; 2,655 / 2,554 | 4 to 11% |
+| [Commits at every fourth tick](commit-interval.md#four-ticks-on-a-lightly-loaded-node), converged | 3,383 / 3,263; 3,705 / 3,642 | 3% |
+| [Positions of alerts without gRPC](shared-tick.md#calls-at-ticks), converged | 4,830 / 4,558; 3,241 / 3,125; 3,110 / 3,088, on a saturated disk | 3% |
+| Detection requests within a process by value, converged | 4,558 / 4,296; 3,125 / 3,018; 3,088 / 2,833, in the same runs. The profile allows only 2.5%. | 2 to 6% |
+| The start code scan by 16-bit lanes | 55 against 26 µs in a microbenchmark | 1% |
+| The run time file is overwritten; the probe of the CPU wait runs at ticks | By the profile only | 1% each |
+
+The codec writes CBOR that every release reads, and gives any message with another field to the library, which it finds by clearing what it has encoded and testing for zero bytes. A field that is added later therefore cannot be dropped.
+A scan by lanes had gained only 18% before. This one needs three operations for 8 bytes, and its benchmark is too large for the branch predictor to learn the zeros, which had made `bytes.Index` look 1.6 times as fast as it is.
+
+| not kept | result |
+| --- | --- |
+| Profile-guided optimization, from profiles of both layouts | 3,519 / 3,423; 3,513 / 3,462; 3,214 / 3,315. The time is in assembly, the kernel and cache misses. |
+| One buffer for an open segment, without the join | Main streams: 2,724 / 2,624; 2,571 / 2,547. Converged: 2,883 / 2,833; 3,223 / 3,211; 3,523 / 3,500. It takes 0.35 MB more for each camera. |
+| A timer slack of 2 ms in every role | 3 to 6% in two of three runs on a saturated disk, and none in the third. It limits a record node's blocking reads. |
+| [One poller for all deferred sockets](shared-tick.md#calls-at-ticks) | No gain |
+
+**The kernel's receive work.** `compare` now reports the software interrupts on the cameras' CPUs. In the simulator's profile, receiving took 170 µs with a write for each frame and 1,340 with one for each packet, or 3.8 µs a packet. A fifth of that
+sends acknowledgements, and the rest is ordinary IP and TCP input, without collapsing of buffers or wakeups. MediaMTX would pay it too. Only a network card's receive offload can lower it, and none was available.
