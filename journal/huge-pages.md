@@ -13,7 +13,8 @@ that runs between passes. A record node spent 81 of its 1,130 µs for a camera-s
 Each pair ran at the same time on the same CPUs. The last row has a third fewer cameras on the same fixed costs, follows the codec's gain, and has some collapses within its measurement, so the
 two rows do not show what the density rule costs. Collapsing takes 60 to 130 µs for a camera-second in a process's first 20 s, two thirds of it to clear the new pages.
 
-- Only the background goroutine waits for compaction, and it does not start while the process takes more than 8,192 page faults a second.
+- Only the background goroutine waits for compaction. It starts after 5 s with fewer than 4,096 page faults each. The first version waited for one calm second, and so took
+  2.5 core-seconds of 16 cores in the middle of a reconnect storm, most of them for memory that the VM had never touched.
 - It covers stacks and small objects too, and needs to know nothing about the allocator except that the heap is one mapping.
 - A frame that Go has mostly returned to the system stays as it is.
 - It gains nothing where `transparent_hugepage` is `always`, or before Linux 6.1. The machines here had `madvise`.

@@ -16,9 +16,11 @@ import (
 
 const (
 	checkInterval = time.Second
-	// The heap is collapsed once minFaultCount pages are new, in an interval with fewer than burstFaultCount.
+	// The heap is collapsed once minFaultCount pages are new, and calmCheckCount intervals in a row had fewer than
+	// burstFaultCount. A burst of video needs the CPU for seconds after its memory has stopped growing.
 	minFaultCount   = 256
-	burstFaultCount = 8192
+	burstFaultCount = 4096
+	calmCheckCount  = 5
 )
 
 // MaintainHeap returns when ctx ends, or when it finds that the system has no MADV_COLLAPSE (Linux 6.1).
@@ -26,9 +28,13 @@ func MaintainHeap(ctx context.Context) { runCollapses(ctx, countPageFaults, coll
 
 func runCollapses(ctx context.Context, countFaults func() int64, collapse func() error) {
 	var collapsedCount, previousCount int64
+	calmCount := 0
 	for tick.Sleep(ctx, checkInterval) {
 		count := countFaults()
-		if count-collapsedCount >= minFaultCount && count-previousCount < burstFaultCount {
+		if calmCount++; count-previousCount >= burstFaultCount {
+			calmCount = 0
+		}
+		if count-collapsedCount >= minFaultCount && calmCount >= calmCheckCount {
 			err := collapse()
 			if errors.Is(err, errors.ErrUnsupported) {
 				return

@@ -12,7 +12,7 @@ import (
 
 func TestCollapseFollowsGrowthButNoBurst(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		newFaults := []int64{100, 100, 100, 0, 50_000, 50_000, 10, 0, 0, 300, 0, 300}
+		newFaults := []int64{0, 0, 0, 100, 100, 100, 0, 50_000, 10, 50_000, 10, 0, 0, 0, 0, 0, 0, 300, 0, 300}
 		results := []error{nil, syscall.EAGAIN, nil, syscall.ENOMEM, errors.ErrUnsupported}
 		var total int64
 		var collapsedAt []int
@@ -25,6 +25,6 @@ func TestCollapseFollowsGrowthButNoBurst(t *testing.T) {
 			collapsedAt = append(collapsedAt, index)
 			return results[len(collapsedAt)-1]
 		})
-		require.Equal(t, []int{2, 6, 7, 9, 11}, collapsedAt)
+		require.Equal(t, []int{5, 14, 15, 17, 19}, collapsedAt)
 	})
 }
