@@ -86,6 +86,17 @@ func TestNodesTakeTurnsWithNewCredentials(t *testing.T) {
 	})
 }
 
+func TestWaitForALoginTurnIsNotReportedAsAnUnreachableCamera(t *testing.T) {
+	runWithNodeCounts(t, func(t *testing.T, nodeCount int) {
+		device := &recorder{hasNewCredentials: true, extraRelayTicks: 4}
+		device.start(t, nodeCount)
+		device.addChannels(16, 0, "main", RankRecording, testPassword)
+		time.Sleep(2*exchangeDuration + 300*time.Millisecond)
+		assert.Equal(t, 16, device.countReceiving("main"))
+		device.runLocked(func() { assert.Zero(t, device.unreachableCount) })
+	})
+}
+
 func TestDeclaredLimitMakesSessionsYieldAtADeviceThatClosesConnections(t *testing.T) {
 	runWithNodeCounts(t, func(t *testing.T, nodeCount int) {
 		device := &recorder{sessionLimit: 12, declaredLimit: 12, closesAtLimit: true}

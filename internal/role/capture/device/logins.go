@@ -145,6 +145,13 @@ func (s *Stream) BeginLogin(ctx context.Context, username, password string, time
 	return nil, ctx.Err()
 }
 
+// IsAwaitingLoginTurn implements rtsp.Budget.
+func (s *Stream) IsAwaitingLoginTurn() bool {
+	s.registry.mutex.Lock()
+	defer s.registry.mutex.Unlock()
+	return time.Since(s.turnAwaitedAt) < rtsp.DialTimeout
+}
+
 // finishLogin takes the result of a login. trialEnd is nil if the credentials were known to work when it began.
 func (s *Stream) finishLogin(gate *loginGate, trialEnd chan struct{}, err error) {
 	s.registry.mutex.Lock()

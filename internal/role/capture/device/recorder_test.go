@@ -49,6 +49,7 @@ type recorder struct {
 	sessionCount, failedLoginCount int
 	receiving                      map[string]bool
 	yieldCount                     int
+	unreachableCount               int // dials that ended with cluster.CauseCameraUnreachable
 }
 
 func (r *recorder) start(t *testing.T, nodeCount int) {
@@ -176,7 +177,9 @@ func (r *recorder) addStream(nodeIndex int, camera, name string, rank Rank, pass
 				continue
 			}
 			session, err := client.Dial(ctx)
-			if err == nil {
+			if ctx.Err() == nil && err != nil && rtsp.GetCause(err) == cluster.CauseCameraUnreachable {
+				r.runLocked(func() { r.unreachableCount++ })
+			} else if err == nil {
 				r.runLocked(func() { r.receiving[path] = true })
 				for err == nil && concurrency.Sleep(ctx, 100*time.Millisecond) {
 					err = stream.ObserveFrame()

@@ -23,6 +23,8 @@ type Budget interface {
 	// BeginLogin blocks until the credentials may be sent, or fails like CheckLogin. Other logins wait for this one for at
 	// most timeout. The caller passes finish nil if the device accepted them, and otherwise the error.
 	BeginLogin(ctx context.Context, username, password string, timeout time.Duration) (finish func(error), err error)
+	// IsAwaitingLoginTurn reports whether BeginLogin has waited for other nodes within the last DialTimeout.
+	IsAwaitingLoginTurn() bool
 }
 
 // ErrLoginRejectedElsewhere is a Budget's answer for credentials that only another node has tried.
@@ -69,7 +71,7 @@ func (h *handshake) observeResponse() {
 	if h.isAnswered.Store(true); h.responseTimer != nil {
 		h.responseTimer.Reset(slowHandshakeTimeout)
 	}
-	if h.Budget != nil && time.Since(h.start) > DialTimeout {
+	if h.Budget != nil && time.Since(h.start) > DialTimeout && !h.Budget.IsAwaitingLoginTurn() {
 		h.Budget.ObserveLateResponse()
 	}
 }

@@ -128,6 +128,10 @@ func (d *dialer) awaitResult(ctx context.Context, options Options) dialResult {
 				attempt = d.startAttempt(options)
 			}
 		case <-timeout:
+			if options.Budget != nil && options.Budget.IsAwaitingLoginTurn() { // The camera has not caused this delay.
+				timeout = time.After(DialTimeout)
+				continue
+			}
 			if d.slowAttempt.result == nil {
 				d.slowAttempt, attempt = attempt, dialAttempt{}
 			}
