@@ -2,9 +2,12 @@ package rtsp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
 
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
@@ -19,6 +22,8 @@ const (
 	maxProbeDuration = 3 * time.Second
 	// probePlayDuration is the wait for the refusal of a device that counts its sessions at PLAY.
 	probePlayDuration = 500 * time.Millisecond
+	// probeCloseDuration is the wait for a device that accepts PLAY and then closes the connection.
+	probeCloseDuration = 30 * time.Millisecond
 )
 
 // StreamInfo is what Probe measured.
@@ -88,21 +93,36 @@ func (c *Client) dialOnce(ctx context.Context) (*Session, error) {
 	return &Session{client: c, negotiated: negotiated}, err
 }
 
-// ProbeSession returns the error with which the device refuses another session of the stream. It ends a session
-// that it gets at the first frame, or after probePlayDuration.
+// ProbeSession returns the error with which the device refuses another session of the stream. It releases a session that
+// it gets at most probeCloseDuration after the response to PLAY, since another stream may be dialing for that session.
 func ProbeSession(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithTimeout(ctx, ProbeTimeout)
 	defer cancel()
 	client := NewClient(options)
 	defer client.Close()
 	session, err := client.dialOnce(ctx)
-	if err == nil {
-		playContext, stopPlaying := context.WithTimeout(ctx, probePlayDuration)
-		defer stopPlaying()
-		err = session.Run(playContext, func(media.Frame, cluster.GapCause) error { return context.Canceled })
+	if err != nil {
+		return err
 	}
-	if errors.Is(err, context.Canceled) {
-		return nil
+	return client.createReceiver(session.negotiated).probePlay(ctx)
+}
+
+// probePlay returns the device's refusal of PLAY, and releases the session.
+func (r *receiver) probePlay(ctx context.Context) error {
+	defer r.release()
+	ctx, cancel := context.WithTimeout(ctx, probePlayDuration)
+	defer cancel()
+	if err := r.startRequest(base.Play, time.Now()); err != nil {
+		return err
+	}
+	r.pipeline.handler = func(media.Frame, cluster.GapCause) error { return nil }
+	var err error
+	for err == nil && r.unanswered {
+		err = cmp.Or(r.receiveOnce(), ctx.Err())
+	}
+	if err == nil {
+		_ = r.socket.SetReadDeadline(time.Now().Add(probeCloseDuration))
+		_, err = r.readSocket(blockingReadSize)
 	}
 	return err
 }
