@@ -58,8 +58,8 @@ func startReceiver(t *testing.T, reply func(ctx context.Context, camera string) 
 	group.Go(func() { r.retryQueue.run(ctx) })
 	r.stop = func() {
 		cancel()
-		r.dispatcher.wait()
 		group.Wait()
+		r.dispatcher.wait()
 	}
 	return r
 }

@@ -124,8 +124,8 @@ func TestTakeoversLoseNoMessageAndFailingOnesDoNotHoldTheCursor(t *testing.T) {
 				}
 				kill()
 				retryStart = queue.getState().start
+				group.Wait() // As in worker.run: the retry queue adds goroutines to the dispatcher until it returns.
 				queues.wait()
-				group.Wait()
 				require.Equal(t, isLast, queue.getState().isEmpty)
 			}
 			require.NotContains(t, isDelivered, false)
