@@ -1,11 +1,11 @@
 package inference
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"image"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,9 +36,12 @@ type Reply struct {
 	ClassCount    int                  `cbor:"6,keyasint,omitempty"`
 }
 
-// probeCount runs measure a model's cost. The lower quartile omits the first, which allocates its memory, and those that
-// other starting processes have slowed.
-const probeCount = 9
+// A model's cost is that of the fastest of up to maxProbeCount runs, since its first allocations and other starting processes
+// only slow a run. A slow model gets minProbeCount runs, and more within probeBudget.
+const (
+	minProbeCount, maxProbeCount = 3, 24
+	probeBudget                  = time.Second
+)
 
 // fileDetector runs each picture on one thread of one companion. On a CPU, a batch is no faster than its
 // pictures in turn, so the pictures of a batch go to different companions.
@@ -61,18 +64,22 @@ func newFileDetector(ctx context.Context, config Config, workerCount int) (*file
 		d.reserved <- nil
 	}
 	context.AfterFunc(ctx, d.closeProcesses)
-	probe := detector.NewPicture(image.Pt(detector.PictureLength, detector.PictureLength*9/16))
-	var cpuTimes [probeCount]time.Duration
-	for index := range cpuTimes {
-		reply, err := d.detectPicture(ctx, detector.Input{Data: probe.Encode(probe.Size).Bytes})
+	wholeSize, totalTime := image.Pt(detector.PictureLength, detector.PictureLength*9/16), time.Duration(0)
+	for count := 0; count < minProbeCount || count < maxProbeCount && totalTime < probeBudget; count++ {
+		probe := detector.NewPicture(wholeSize)
+		if d.format.TakesMosaics { // The capture node has scaled and exposed it.
+			probe = detector.NewPicture(detector.FitSize(wholeSize, d.format.Bounds))
+		}
+		reply, err := d.detectPicture(ctx, detector.Input{Data: probe.Encode(probe.Size).Bytes, IsMosaic: d.format.TakesMosaics})
 		if err != nil {
 			return nil, fmt.Errorf("--inference-model-file %q: %w", config.ModelFile, err)
 		}
-		d.format.Bounds, d.format.TakesMosaics = image.Pt(reply.PictureBounds[0], reply.PictureBounds[1]), reply.TakesMosaics
-		cpuTimes[index], d.format.ClassCount = reply.CPUTime, reply.ClassCount
+		d.format = detector.PictureFormat{
+			Bounds: image.Pt(reply.PictureBounds[0], reply.PictureBounds[1]), TakesMosaics: reply.TakesMosaics, ClassCount: reply.ClassCount,
+			CPUTime: min(cmp.Or(d.format.CPUTime, reply.CPUTime), reply.CPUTime),
+		}
+		totalTime += reply.CPUTime
 	}
-	slices.Sort(cpuTimes[:])
-	d.format.CPUTime = cpuTimes[probeCount/4]
 	return d, nil
 }
 
