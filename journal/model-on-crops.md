@@ -73,3 +73,16 @@ A model with a fixed input size, and a detect node of `bb87e2b`, still get whole
 At 24.4 s of `campus.mp4` a person passes behind a lamp post. In that one sample the model returns person, sign and post as a single box of twice the height, with a score
 of 0.65, and the post's base is in the zone. That gave six false alerts in `TestScore`. A doubtful box that suddenly grows that much now needs a second result, which
 leaves the missed entries unchanged.
+
+## A person who fills the crop
+
+The first run of `scenarios/model.yaml` missed 5 of 48 intrusions, with no fault active for two of them. The simulated intruder appears at once and stands still. Two of its eight drawings scored 0 and 0.27 in their crop
+of 64x96, and 0.73 and 0.84 in the whole picture. The second examination of a change used the same crop, so it gave the same result. Real clips had hidden that, because their people move.
+
+| second crop's margin | those two drawings | missed of 221; of 163 held out | false | cost, typical |
+| --- | --- | --- | --- | --- |
+| 12 pixels, as the first | 0, 0.27 | 3; 7 | 11 | 0.64 |
+| **Half the height** | 0.49, 0.62 | 2; 7 | 11 | 0.63 |
+| The height | 0.76, 0.72 | 2; 9 | 11 | 0.69 |
+
+These are offline runs. The scenario then found all 359 intrusions of 150 cameras. The held-out column was visible when I chose.

@@ -74,3 +74,20 @@ Two rules were added, for causes that are not objects:
 
 `motion` and the model share `detector/change`, which decides which frames are decoded. `motion` keeps its own subtraction at 2x2 pixels with chroma, because it
 needs whole objects and costs about ten times as much.
+
+# Can it be the model's gate, or be smaller?
+
+**One change detector.** With the gate's regions as its objects, and the same tracker, `motion` misses 26 of 221 entries for 10, and raises 1,137 false alerts for 91 (offline). A gate's reference follows every change, so
+a person is two regions, where they were and where they are. In the other direction, `motion`'s subtraction costs 8.8 ms a camera-second for the gate's 0.8, a fifth of a typical camera. So there is one gate, for decoding, crops and search,
+and `motion` is a classifier behind it.
+
+**Deletion.** Each of 27 rules and transfers was switched off in turn, and scored by the rendered scenes. 24 of them prevent a missed person or a false alert there, among them every transfer of the background. The other three went
+on to the real clips:
+
+| rule | without it | decision |
+| --- | --- | --- |
+| An object before a stopped train needs a new outline | No score changes | Deleted |
+| Thin lines are no objects | One more false alert | Kept |
+| A stopped train's appearance is dropped when it moves on | No score changes, but no scene has two trains stop | Kept: it frees state, and the next train would get the last one's appearance |
+
+The design review's 1,200 lines go only with its product decision, that a `motion` camera may miss people before trains and after a failover. I did not make it, because stored cameras keep `motion` through an upgrade.

@@ -40,6 +40,21 @@ still, and `motion` alerts two samples later, which can be in the next second.
 For `class=person`, a model looks only near zones. Calling everything outside the zones unindexed would make most searches useless at night, and calling it quiet would be wrong. A second
 is undecided if the region changed outside the zones, or if no model answered.
 
+## Where the time goes
+
+`BenchmarkSearch` on an idle host, through HTTP, with a cold page cache on a virtual disk. The index is the worst case: four people elsewhere in every second, 8 MB a day. Times are the mean and the worst of five.
+
+| search | matches | ms | target |
+| --- | --- | --- | --- |
+| A day | 12,220 | 78, 92 | 100 |
+| A day, people | 16,444 | 92, 97 | 100 |
+| 14 days, joined by 5 s as in the console | 38,847 | 512, 560 | 1,000 |
+| 14 days, not joined: 18 pages | 171,580 | 1,127, 1,210 | 1,000 |
+| 80 cameras for a day, joined | 2,743 each | 750, 896 | 2,000 |
+| A thumbnail | | 3 | |
+
+The unjoined 14 days first took 2.1 s, because each page read all remaining days. A page now reads one day, then two, then four, until it is full. Hard disks were not measured.
+
 ## Not done
 
 - Repair does not restore a lost copy, as with alert snapshots. After a second loss that time is unindexed.

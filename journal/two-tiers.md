@@ -55,3 +55,29 @@ Reserving only the reduced crop of a congested node admitted 57 to 60, and 2 to 
 
 - I planned backpressure from the lane to the decoder for catching up. The existing backlog of a burst handles those pictures unchanged.
 - I expected the decoder's IPC, 6 to 12 ms in the study, to be copying. It was mostly wakeups: one request for each frame, and the runtime's monitor thread.
+
+## A second attempt at 25 cameras a core
+
+The same binary measures 20.4 to 27.5 on the typical scene, by host and by hour, so the variants below ran side by side or alternately.
+
+| change | CPU | cost | decision |
+| --- | --- | --- | --- |
+| No loop filter in predicted frames; keyframes stay exact | 25.3 to 28.8 cameras a core (three pairs) | In two runs against one: held-out misses 8 and 10 for 5, false alerts 18 and 19 for 13 over all scenes. Most new misses are faint people, whose amplification also amplifies the blocks. | Removed. It is the commit "Skip the loop filter in a model's spare samples". |
+| Several cameras' crops in one request to one companion | None: 23.8, 21.5, 20.7 for 23.7, 21.6, 20.7 | | Not kept. Crops rarely wait together. |
+| The same, with up to 50 ms for others to join | 22.7 to 23.5 (medians of six); the detect node 15.5 to 14.2 ms | That delay for each alert. Full batches also count as saturation, which would stop the catching up that finds runners. | Not kept |
+| Huge pages for the companions' `malloc` | 2 to 4% on a busy host, and none on an idle one | 0.5 MB a camera | Not kept |
+| ONNX Runtime without memory patterns, and with denormals as zero | None | | Not kept |
+| The model on every second sample while it follows known people | 6% of its pixels, about 2% of all | 8 or 9 held-out misses for 7, offline | Not kept |
+| Capture and detect in one process | 21.3 to 21.6 (medians of three) | | The default already |
+
+What stands in the way: libavcodec takes 47% and the model's kernels 16%, for work that recall needs. Only the loop filter is worth the missing tenth, and it misses people. An earlier offline run had found it harmless; the
+held-out scenes on a real cluster did not. A 5 fps substream is the way to 40.
+
+## The margin of admission
+
+With `--detect-fps` set by hand on the slower of two hosts, the worst alert took 2.3 s at 42 cameras a core, 2.3 and 2.7 s at 46, and 3.2 to 5.2 s at 50 and 54. The faster host was late from 57. That is where
+the congested crops alone take nine tenths of the cores. The whole-picture reservation was the only margin, and it shrinks with a fast model and is none for one of a fixed size. The congested cost may now take at most
+three quarters of the reservation.
+
+My first try, a flat 85%, admitted 33 on the slower host. That showed a second fault: the model's timing varied from 14 to 18 ms between starts, and included the scaling that the capture node's share already counts. It is now the fastest
+of up to 24 runs on a mosaic.
