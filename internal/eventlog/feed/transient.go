@@ -61,8 +61,15 @@ func (r *transientRoute) followSource(ctx context.Context) {
 		})
 }
 
+// getPollDelay returns the time until the route can be silent, and at least pollInterval.
+func (r *transientRoute) getPollDelay() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return max(pollInterval, silenceThreshold+time.Millisecond-time.Since(r.receivedAt))
+}
+
 func (r *transientRoute) runRelay(ctx context.Context) {
-	for concurrency.Sleep(ctx, pollInterval) {
+	for concurrency.Sleep(ctx, r.getPollDelay()) {
 		if !r.needsRelay() || r.feed.relayAttempts.Wait(ctx) != nil || !r.needsRelay() {
 			continue
 		}
