@@ -24,15 +24,15 @@ export const listCauses = (rows: Availability[]) =>
   [...new Set(rows.flatMap((row) => Object.keys(row.gap_seconds)))].sort();
 
 export function sumBySite(rows: Availability[]): Availability[] {
-  return [...Map.groupBy(rows, (row) => row.site)].map(([site, members]) => {
-    const sum: Availability = { camera: '', site, recorded_seconds: 0, gap_seconds: {} };
-    for (const row of members) {
-      sum.recorded_seconds += row.recorded_seconds;
-      for (const [cause, seconds] of Object.entries(row.gap_seconds))
-        sum.gap_seconds[cause] = (sum.gap_seconds[cause] ?? 0) + seconds;
-    }
-    return sum;
-  });
+  const sums = new Map<string, Availability>();
+  for (const { site, recorded_seconds, gap_seconds } of rows) {
+    const sum = sums.get(site) ?? { camera: '', site, recorded_seconds: 0, gap_seconds: {} };
+    sum.recorded_seconds += recorded_seconds;
+    for (const [cause, seconds] of Object.entries(gap_seconds))
+      sum.gap_seconds[cause] = (sum.gap_seconds[cause] ?? 0) + seconds;
+    sums.set(site, sum);
+  }
+  return [...sums.values()];
 }
 
 /** Has the columns of `faircam report availability --csv`. */
