@@ -37,6 +37,8 @@ type cellRun struct {
 	coordinator
 	index  int
 	record runRecord
+	// relays has a listener for each gateway, by the index of its node.
+	relays map[int]net.Listener
 	// attachedHub is nil unless the cell is enrolled at a hub that outlasts the run.
 	attachedHub *testCluster
 }
@@ -97,8 +99,6 @@ func (c *Command) listOwnCells(plan *scenario.Plan) []int {
 // startCells returns when this shard's cells are enrolled and record. The caller closes them, also after an error.
 func (c *Command) startCells(ctx context.Context, plan *scenario.Plan, hub *testCluster, listeners *linkListeners,
 	directory string) (cells cellGroup, err error) {
-	starts, ctx := errgroup.WithContext(ctx)
-	starts.SetLimit(maxConcurrentCellStarts)
 	for _, index := range c.listOwnCells(plan) {
 		own := *plan.Cells[index]
 		own.Nodes = slices.Clone(own.Nodes)
@@ -107,11 +107,19 @@ func (c *Command) startCells(ctx context.Context, plan *scenario.Plan, hub *test
 			logger: c.logger.With("cell", own.CellName), network: c.network,
 		}
 		link := emulation.NewWideAreaLink(plan.Scenario.Cells.LinkDelay, plan.Scenario.Cells.LinkMbps)
-		r := &cellRun{coordinator: coordinator{Command: command, plan: &own, link: link}, index: index}
+		r := &cellRun{coordinator: coordinator{Command: command, plan: &own, link: link}, index: index, relays: map[int]net.Listener{}}
 		cells = append(cells, r)
+		if err := r.openRelays(listeners); err != nil {
+			return cells, err
+		}
+	}
+	// The nodes choose free ports, so they start only once all relays have theirs.
+	starts, ctx := errgroup.WithContext(ctx)
+	starts.SetLimit(maxConcurrentCellStarts)
+	for _, r := range cells {
 		starts.Go(func() error {
-			if err := r.start(ctx, hub, listeners, directory); err != nil {
-				return fmt.Errorf("start %s: %w", own.CellName, err)
+			if err := r.start(ctx, hub, directory); err != nil {
+				return fmt.Errorf("start %s: %w", r.plan.CellName, err)
 			}
 			return nil
 		})
@@ -119,7 +127,7 @@ func (c *Command) startCells(ctx context.Context, plan *scenario.Plan, hub *test
 	return cells, starts.Wait()
 }
 
-func (r *cellRun) start(ctx context.Context, hub *testCluster, listeners *linkListeners, runDirectory string) (err error) {
+func (r *cellRun) start(ctx context.Context, hub *testCluster, runDirectory string) (err error) {
 	directory := filepath.Join(runDirectory, r.plan.CellName)
 	logDirectory := filepath.Join(runDirectory, logDirectoryName, r.plan.CellName)
 	if err := cmp.Or(ctx.Err(), os.Mkdir(directory, 0o700), os.Mkdir(logDirectory, 0o700),
@@ -132,8 +140,11 @@ func (r *cellRun) start(ctx context.Context, hub *testCluster, listeners *linkLi
 	if r.simulators, err = r.openSimulators(ctx, r.plan, directory); err != nil {
 		return err
 	}
-	if err := r.startCluster(ctx, listeners, directory); err != nil {
+	if r.cluster, err = r.openCluster(ctx, r.plan, directory); err != nil {
 		return err
+	}
+	for index, listener := range r.relays {
+		r.link.Relay(listener, r.cluster.nodes[index].HubAddress)
 	}
 	if err := cmp.Or(r.checkTimeline(), r.enroll(ctx, hub)); err != nil {
 		return err
@@ -149,30 +160,18 @@ func (r *cellRun) start(ctx context.Context, hub *testCluster, listeners *linkLi
 	return err
 }
 
-// startCluster makes each gateway advertise a relay of the link.
-func (r *cellRun) startCluster(ctx context.Context, listeners *linkListeners, directory string) (err error) {
-	relays := map[string]net.Listener{} // by gateway
-	defer func() {
-		for name, listener := range relays {
-			if err != nil {
-				_ = listener.Close()
-			} else {
-				index := slices.IndexFunc(r.plan.Nodes, func(member scenario.Node) bool { return member.Name == name })
-				r.link.Relay(listener, r.cluster.nodes[index].HubAddress)
-			}
-		}
-	}()
+// openRelays makes each gateway advertise a relay of the link.
+func (r *cellRun) openRelays(listeners *linkListeners) error {
 	for index, member := range r.plan.Nodes {
 		if member.Role == cluster.RoleGateway {
 			listener, address, err := listeners.openListener()
 			if err != nil {
 				return err
 			}
-			relays[member.Name], r.plan.Nodes[index].Arguments = listener, []string{"--hub-advertise=" + address}
+			r.relays[index], r.plan.Nodes[index].Arguments = listener, []string{"--hub-advertise=" + address}
 		}
 	}
-	r.cluster, err = r.openCluster(ctx, r.plan, directory)
-	return err
+	return nil
 }
 
 func (r *cellRun) enroll(ctx context.Context, hub *testCluster) error {
@@ -217,6 +216,9 @@ func (cells cellGroup) close() {
 	for _, r := range cells {
 		closes.Go(func() error {
 			r.leaveAttachedHub()
+			for _, listener := range r.relays {
+				_ = listener.Close() // The link has it only if the cell has started.
+			}
 			if r.link.Close(); r.cluster != nil {
 				r.cluster.close()
 			}

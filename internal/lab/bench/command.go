@@ -85,7 +85,9 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	if c.ShardIndex > 0 && plan.Hub == nil {
-		return c.runRemoteShard(ctx, plan)
+		return c.reportFailure(ctx, plan, c.runRemoteShard(ctx, plan))
+	} else if c.ShardIndex > 0 {
+		return c.reportFailure(ctx, plan, c.runCoordinator(ctx, plan))
 	}
 	if c.LoadRun != "" {
 		return c.judgeSavedRun(plan)

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -23,12 +24,14 @@ import (
 
 // Shards exchange only data with the coordinator. Each reads its own copy of the scenario, fetches
 // a startMessage with GET /v1/shards/{index}/start, observes the run, fetches a truthMessage with GET .../truth,
-// and sends its result with PUT .../result.
+// and sends its result with PUT .../result. One that fails sends its error with PUT .../failure.
 const (
 	shardJoinTimeout   = 10 * time.Minute
 	shardResultTimeout = checker.MaxSettleTime + time.Minute
-	maxResultSize      = 16 << 30 // a saved run holds the results of all shards
-	planHeader         = "Faircam-Plan"
+	// failureReportTimeout covers a coordinator that starts a little later than the shard.
+	failureReportTimeout = 10 * time.Second
+	maxResultSize        = 16 << 30 // a saved run holds the results of all shards
+	planHeader           = "Faircam-Plan"
 )
 
 // startMessage starts a shard.
@@ -57,10 +60,14 @@ type shardServer struct {
 	// encodedTruth is set before ended is closed.
 	ended        chan struct{}
 	encodedTruth bytes.Buffer
+	// closing ends the requests of the shards that wait.
+	closing chan struct{}
 
 	mutex   sync.Mutex
 	joined  map[int]bool
 	results map[int]shardResult
+	// failure is the first that a shard has reported.
+	failure error
 }
 
 // computeFingerprint identifies everything on which the shards of a run must agree.
@@ -74,7 +81,7 @@ func (c *Command) startShardServer(plan *scenario.Plan) (*shardServer, error) {
 	s := &shardServer{
 		server: &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}, authorization: "Bearer " + c.SimulatorToken,
 		fingerprint: c.computeFingerprint(plan), shardCount: c.ShardCount, started: make(chan struct{}),
-		ended: make(chan struct{}), joined: map[int]bool{}, results: map[int]shardResult{},
+		closing: make(chan struct{}), ended: make(chan struct{}), joined: map[int]bool{}, results: map[int]shardResult{},
 	}
 	if c.ShardCount == 1 {
 		return s, nil
@@ -82,6 +89,7 @@ func (c *Command) startShardServer(plan *scenario.Plan) (*shardServer, error) {
 	mux.HandleFunc("GET /v1/shards/{index}/start", s.authorizeShard(s.handleStart))
 	mux.HandleFunc("GET /v1/shards/{index}/truth", s.authorizeShard(s.handleTruth))
 	mux.HandleFunc("PUT /v1/shards/{index}/result", s.authorizeShard(s.handleResult))
+	mux.HandleFunc("PUT /v1/shards/{index}/failure", s.authorizeShard(s.handleFailure))
 	listener, err := net.Listen("tcp", c.Coordinator)
 	if err != nil {
 		return nil, fmt.Errorf("--coordinator %s cannot be used: %w", c.Coordinator, err)
@@ -91,6 +99,7 @@ func (c *Command) startShardServer(plan *scenario.Plan) (*shardServer, error) {
 }
 
 func (s *shardServer) close() {
+	close(s.closing)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	if s.server.Shutdown(ctx) != nil {
@@ -120,6 +129,8 @@ func (s *shardServer) handleStart(writer http.ResponseWriter, request *http.Requ
 	select {
 	case <-s.started:
 		_ = encodeCompressed(writer, s.start)
+	case <-s.closing:
+		http.Error(writer, "it has stopped before the start: see its output", http.StatusGone)
 	case <-request.Context().Done():
 	}
 }
@@ -143,10 +154,28 @@ func (s *shardServer) handleResult(writer http.ResponseWriter, request *http.Req
 	s.results[index] = result
 }
 
+func (s *shardServer) handleFailure(_ http.ResponseWriter, request *http.Request, index int) {
+	message, _ := io.ReadAll(io.LimitReader(request.Body, 4096)) // A part of it still ends the wait.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = cmp.Or(s.failure, fmt.Errorf("shard %d has failed: %s", index, message))
+}
+
+func (s *shardServer) getFailure() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure
+}
+
+// waitForShards fails as soon as one of them has.
 func (s *shardServer) waitForShards(ctx context.Context) error {
-	return pollUntil(ctx, shardJoinTimeout, 100*time.Millisecond, func() error {
+	err := pollUntil(ctx, shardJoinTimeout, 100*time.Millisecond, func() error {
+		if s.getFailure() != nil {
+			return nil
+		}
 		return checkAllShards(s, s.joined, "did not connect to --coordinator")
 	})
+	return cmp.Or(s.getFailure(), err)
 }
 
 func (s *shardServer) announceStart(start startMessage) {
@@ -165,7 +194,7 @@ func (s *shardServer) collectResults(ctx context.Context, truth truthMessage) ([
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Collect(maps.Values(s.results)), err
+	return slices.Collect(maps.Values(s.results)), errors.Join(err, s.failure)
 }
 
 func checkAllShards[T any](s *shardServer, present map[int]T, failure string) error {
@@ -224,6 +253,18 @@ func (c *Command) runRemoteShard(ctx context.Context, plan *scenario.Plan) error
 	return c.callCoordinator(ctx, plan, http.MethodPut, "result", body.Bytes(), nil)
 }
 
+// reportFailure returns err, which it first sends to the coordinator unless it is nil or the coordinator's own refusal.
+func (c *Command) reportFailure(ctx context.Context, plan *scenario.Plan, err error) error {
+	if err != nil && !errors.Is(err, errRejected) {
+		ctx, cancel := context.WithTimeout(ctx, failureReportTimeout)
+		defer cancel()
+		_ = c.callCoordinator(ctx, plan, http.MethodPut, "failure", []byte(err.Error()), nil) // It has its own timeout.
+	}
+	return err
+}
+
+var errRejected = errors.New("the coordinator rejected")
+
 // callCoordinator retries until the coordinator replies, since shards may start before it.
 func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, method, resource string, body []byte,
 	reply any) error {
@@ -250,7 +291,7 @@ func (c *Command) callCoordinator(ctx context.Context, plan *scenario.Plan, meth
 		defer response.Body.Close()
 		if response.StatusCode != http.StatusOK {
 			message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-			rejection = fmt.Errorf("the coordinator rejected shard %d: %s", c.ShardIndex, bytes.TrimSpace(message))
+			rejection = fmt.Errorf("%w shard %d: %s", errRejected, c.ShardIndex, bytes.TrimSpace(message))
 		} else if reply != nil {
 			return decodeCompressed(response.Body, reply)
 		}
