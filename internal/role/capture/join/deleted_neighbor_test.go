@@ -1,0 +1,34 @@
+package join
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
+)
+
+// The video after the gap starts with keyframe 25, which its writer dated 3 ms later than the run does.
+func TestImportEndsBeforeTheKeyframeOfADeletedNeighbor(t *testing.T) {
+	const keyframeIndex, frameCount = 25, 75
+	describeFrames := func(first int, lateness time.Duration) (frames []Frame) {
+		for index := first; index < frameCount; index++ {
+			frame := Frame{Earliest: getCaptureTime(index).Add(-frameInterval), Latest: getCaptureTime(index).Add(lateness)}
+			if index%keyframeIndex == 0 {
+				frame.KeyframeHash = uint64(index + 1)
+			}
+			frames = append(frames, frame)
+		}
+		return frames
+	}
+	run := Run{Frames: describeFrames(0, 9*time.Millisecond), End: getCaptureTime(frameCount), Limit: frameCount}
+	right := describeFrames(keyframeIndex, 12*time.Millisecond)
+	gap := Gap{Interval: clock.Interval{End: right[0].Latest}, Right: right}
+	require.Equal(t, keyframeIndex, Fit(gap, run).To)
+
+	gap.Right = nil
+	end := Fit(gap, run).To
+	knownbug.ExpectFailure(t, "import-before-deleted-video", func(t knownbug.T) { require.LessOrEqual(t, end, keyframeIndex) })
+}
