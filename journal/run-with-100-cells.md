@@ -45,7 +45,7 @@ The last failover is in a cell without a gap above 3 s, and is not traced. At th
 | 20 exports, beside the last backlogs | 30 | 109 | 1,824 | 94 |
 | The whole run | 22 | 190 | 1,824 | 538 |
 
-The target of 200 ms holds at p99 and not at the maximum. The report does not divide these by cell, and the saved run was too large to copy, so **the figure for the unsaturated cells alone is unknown.** The hub's machines lost 11 to 27% of their CPU time to
+The target of 200 ms holds at p99 and not at the maximum. The report did not divide these by cell, and the saved run was too large to copy, so **the figure for the unsaturated cells alone is unknown.** The hub's machines lost 11 to 27% of their CPU time to
 steal, and the coordinator with the consumers 37%. The shards' clocks were corrected by up to 32 ms, with an error of at most 4.4 ms.
 
 Half of the 40 cells were connected 0.5 s after the heal, and the last after 4.3 s. Half had caught up after 46 s, and the last after 67 s. About 12,000 alerts (by arithmetic: 7,000 of the cut and 5,000 old ones) need 60 s at 200 a second, so the drain waits for its rate and nothing else.
@@ -65,7 +65,7 @@ Their hosts lost their CPUs. None of the 22 hosts whose worst 10 s had at most 3
 
 **The worst cell did not recover because its host did not.** The idle share of 39% is the median host's. This one had 43 to 55% of steal from 60 s to the end, and 4 to 10% idle, so about 3.6 cores remained for two cells that need 3.5 without faults.
 The system made it worse. All three machines were equally starved, but the leader declared one after the other dead, six times, and moved 74 to 164 cameras each time to a machine that had no more CPU.
-After the first it also rebalanced some 35 cameras back within 9 s, just before the second. With three machines, the comparison with peers cannot tell a shared shortage from one machine's death. That is the open problem.
+After the first it also rebalanced 33 cameras back within 9 s, just before the second. With three machines, the comparison with peers cannot tell a shared shortage from one machine's death. That is the open problem.
 
 **The duplicate frame** is very probably `import-before-deleted-video`. That cell imported video up to 103 s late, and retention was 60 s. The camera moved at 123 s, and the frame is the new owner's first keyframe. Once that segment has expired, a join has no right neighbor, and
 ends by time alone, 2 ms before the gap's end. The two sessions' times differ by a few ms, so the keyframe is imported again. A unit test reproduces exactly that, and the run's logs cannot confirm it. The store never held both copies.
@@ -73,4 +73,4 @@ A sound fix needs the deleted segment's time error. Using the importer's own wou
 
 ## What a valid run needs
 
-Hosts without steal, or one cell on each host of 8 cores. The report should also give the hub's latency for each cell.
+Hosts without steal, or one cell on each host of 8 cores. The report now gives the hub's latency for each cell.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -68,7 +69,7 @@ func (cellListCommand) Run(ctx context.Context, s *Session) error {
 	return printList(s, cells, "NAME STATE CAMERAS COMPLETE_UNTIL CLOCK_OFFSET VERSION MESSAGE", func(cell api.Cell) []any {
 		offset := ""
 		if cell.ClockOffsetMS != nil {
-			offset = fmt.Sprintf("%+.0f ms", *cell.ClockOffsetMS)
+			offset = fmt.Sprintf("%+d ms", int64(math.Round(*cell.ClockOffsetMS)))
 		}
 		return []any{cell.Name, cell.State, cell.CameraCount, cell.CompleteUntil, offset, cell.Version, cell.Message}
 	})

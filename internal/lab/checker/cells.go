@@ -247,7 +247,9 @@ func (h *hubEvaluation) evaluateLatency(camera string, onset time.Duration, aler
 		return
 	}
 	h.addSample(measureHubLatency, camera, onset, lastReceipt-onset)
-	h.addSample(measureAddedLatency, camera, onset, lastReceipt-localTime-h.hub.LinkDelay)
+	added := lastReceipt - localTime - h.hub.LinkDelay
+	h.addSample(measureAddedLatency, camera, onset, added)
+	h.getDistribution(distributionKey{Name: measureAddedLatency, Machine: cell.Name}).AddSample(camera, onset, added)
 	if latency := lastReceipt - onset; latency > AlertLatencyLimit {
 		h.addViolation(NewViolation(LateAtHub, camera, onset,
 			"alert %s reached the hub %v after the onset and its cell after %v, and the limit is %v", alertIDs[0],
@@ -292,6 +294,10 @@ func (h *hubEvaluation) evaluateCellStates() {
 
 func (h *hubEvaluation) addMeasures(result *Result) {
 	result.Measures["hub.stored_alerts"] = float64(len(h.hub.Feed.Alerts))
+	for name := range h.cells {
+		added := h.getDistribution(distributionKey{Name: measureAddedLatency, Machine: name})
+		result.Measures.AddPercentiles(name+"."+measureAddedLatency, added.GetPercentiles())
+	}
 	for name, series := range h.series {
 		result.Measures.AddPercentiles(name, series.getPercentiles(h.run))
 		for index, fault := range h.truth.Faults {

@@ -111,6 +111,7 @@ func TestHubViolations(t *testing.T) {
 func TestHubMeasures(t *testing.T) {
 	r := newHubRun()
 	assert.InDelta(t, 10, r.conclude().Measures["hub.added_latency_ms.max"], 0.01)
+	assert.InDelta(t, 10, r.conclude().Measures["north.hub.added_latency_ms.max"], 0.01)
 	r.cutLink()
 	measures := r.conclude().Faults[0].Measures
 	assert.NotContains(t, measures, "hub.added_latency_ms.max")
