@@ -69,7 +69,7 @@ func (d *hostDialer) dial(ctx context.Context, address string, isResolving *atom
 		queued = latest.addresses
 	}
 	var lookupErr, connectionErr error
-	next := time.After(staleAnswerDelay)
+	next, canceled := time.After(staleAnswerDelay), ctx.Done()
 	for activeCount := 0; answers != nil || activeCount+len(queued) > 0; {
 		select {
 		case answer := <-answers:
@@ -87,6 +87,8 @@ func (d *hostDialer) dial(ctx context.Context, address string, isResolving *atom
 			}
 			connectionErr = cmp.Or(connectionErr, result.err)
 		case <-next:
+		case <-canceled: // A canceled connection may send no result.
+			canceled = nil
 		}
 		if len(queued) > 0 {
 			target := net.JoinHostPort(queued[0].Unmap().String(), port)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,4 +83,19 @@ func TestPreviousAddressServesDuringAnOutageOfDNS(t *testing.T) {
 			require.Equal(t, test.keepsAnswer, err == nil, "%s: %v", name, err)
 		})
 	}
+}
+
+// The outcome of one cancellation depends on a select's random choice, so the test repeats it.
+func TestCanceledDialOfANameReturns(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		hosts := newNamedClient(t, func(context.Context) ([]netip.Addr, error) {
+			return []netip.Addr{netip.MustParseAddr("192.0.2.2")}, nil
+		}).dialer.hosts
+		for range 50 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := hosts.dial(ctx, "gate.test:554", &atomic.Bool{})
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+	})
 }
