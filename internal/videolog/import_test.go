@@ -88,6 +88,30 @@ func TestImportFillsAHeldGapBetweenExpiredSegments(t *testing.T) {
 	})
 }
 
+func TestExpiryOfAnImportReportsNoLossInTheRestOfItsGap(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		capture := c.startCapture(videolog.SenderConfig{})
+		capture.recordSeconds(0, 1, 8, 9)
+		require.NoError(t, capture.Import(t.Context(), cameraID, buildSeconds(2, 4)))
+		before, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+		require.NoError(t, err)
+		for _, record := range c.records {
+			record.ExpireSegments(toTime(4))
+		}
+
+		list, err := c.reader.ListSegments(t.Context(), cameraID, allTime, 0)
+		require.NoError(t, err)
+		require.Len(t, list.Segments, 3)
+		for _, missing := range list.Missing {
+			require.Equal(t, cluster.CauseExpired, missing.Cause, missing.Interval)
+			require.LessOrEqual(t, missing.End, toTime(4))
+		}
+		expired := before.Segments[1]
+		_, err = c.reader.ReadSegment(t.Context(), cameraID, expired.Epoch, expired.Sequence)
+		require.ErrorIs(t, err, videolog.ErrExpired)
+	})
+}
+
 func TestConcurrentImportsStoreEachFrameOnce(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.startCapture(videolog.SenderConfig{}).recordSeconds(0, 4)

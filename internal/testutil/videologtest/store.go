@@ -41,6 +41,7 @@ type Store struct {
 	mutex         sync.Mutex
 	logs          map[logKey][]storedSegment
 	lastDeletions map[string]segment.Run
+	expiredRuns   map[logKey]segment.Run
 }
 
 func findSequence(log []storedSegment, sequence uint64) (int, bool) {
@@ -55,6 +56,7 @@ func (m *Store) Insert(s segment.Segment) {
 	defer m.mutex.Unlock()
 	if m.logs == nil {
 		m.logs, m.lastDeletions = map[logKey][]storedSegment{}, map[string]segment.Run{}
+		m.expiredRuns = map[logKey]segment.Run{}
 	}
 	key := logKey{s.Camera, s.Epoch}
 	if index, found := findSequence(m.logs[key], s.Sequence); !found {
@@ -77,6 +79,9 @@ func (m *Store) ExpireSegments(limit clock.Time) {
 	m.DeleteSegments(func(header segment.Header) bool {
 		if header.End <= limit && header.End > m.lastDeletions[header.Camera].End {
 			m.lastDeletions[header.Camera] = header.Run()
+		}
+		if key := (logKey{header.Camera, header.Epoch}); header.End <= limit && header.Sequence > m.expiredRuns[key].Last {
+			m.expiredRuns[key] = header.Run()
 		}
 		return header.End <= limit
 	})
@@ -157,4 +162,11 @@ func (m *Store) GetLastDeletion(camera string) (segment.Run, cluster.GapCause) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.lastDeletions[camera], cluster.CauseExpired
+}
+
+// GetExpiredRun implements protocol.Store.
+func (m *Store) GetExpiredRun(camera string, epoch uint32) segment.Run {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.expiredRuns[logKey{camera, epoch}]
 }

@@ -38,7 +38,7 @@ func (r *Replica) getTail(ctx context.Context, request Request) Response {
 	}
 	watermark := epoch.watermark.Merge(stored)
 	// After a restart nothing else shows expired segments. A seal before them would hide the held ones among them.
-	if deleted := r.getLastDeletion(request.Camera); request.Kind == KindFence && deleted.Run.Epoch == request.Epoch &&
+	if deleted := r.getLastDeletion(request.Camera, request.Epoch); request.Kind == KindFence && deleted.Run.Epoch == request.Epoch &&
 		deleted.Cause == cluster.CauseExpired && !epoch.isAnnounced {
 		watermark = watermark.Merge(Watermark{Sequence: deleted.Run.Last, End: deleted.Run.End})
 	}
@@ -158,7 +158,7 @@ func (r *Replica) listSegments(ctx context.Context, request Request) Response {
 			return describeFailure(err)
 		}
 	}
-	response.LastDeletion = r.getLastDeletion(request.Camera)
+	response.LastDeletion = r.getLastDeletion(request.Camera, request.Epoch)
 	return response
 }
 
@@ -184,7 +184,7 @@ func (r *Replica) readSegment(ctx context.Context, request Request) Response {
 			response.CodedRuns = PackedRuns{run}
 		}
 	}
-	response.LastDeletion = r.getLastDeletion(request.Camera)
+	response.LastDeletion = r.getLastDeletion(request.Camera, request.Epoch)
 	return response
 }
 
@@ -193,7 +193,10 @@ func (r *Replica) isAbsent(ctx context.Context, request Request) bool {
 	return err == nil && (len(headers) == 0 || headers[0].Sequence != request.Sequence)
 }
 
-func (r *Replica) getLastDeletion(camera string) LastDeletion {
-	run, cause := r.config.Store.GetLastDeletion(camera)
-	return LastDeletion{Run: run, Cause: cause}
+func (r *Replica) getLastDeletion(camera string, epoch uint32) (deletion LastDeletion) {
+	deletion.Run, deletion.Cause = r.config.Store.GetLastDeletion(camera)
+	if expired := r.config.Store.GetExpiredRun(camera, epoch); expired.End <= deletion.Run.End {
+		deletion.ExpiredSequence = expired.Last
+	}
+	return deletion
 }
