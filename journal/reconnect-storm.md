@@ -130,3 +130,9 @@ The floor is reached 1.5 s sooner. One pair at half size beside other work had g
 
 **Memory** now also exceeds the checker's 512 MiB. With 80 cameras a node, the pool grew by 220 MiB: 100 in waiting and written segments, 45 in other large buffers, presumably live view's keyframes, 25 in open segments, which now all
 fill at once, and 50 or more in idle buffers of sizes that the storm does not use.
+Trimming the pool every second while it grows gave 243 and 189 MiB against 255 and 193, and was not kept.
+
+**It still fails.** Three runs at `1954707e` with that trimming, after further changes to the encoder's shares and the detectors' priority, had lags of 11.3, 6.6 and 4.8 s, and grew by 455, 530 and 543 MiB. In the first, the VM waited 85 s for its
+host's CPUs, and alerts were slow before the storm. The machine is full from second 26 to 34. Scaled from the table above, those 9 s hold 120 core-seconds of setups and encoding, 35 of detection and 117 of everything else, half of it in the simulator,
+the checker and its reads. The backlog drains with the 11 cores that are left, so each 12 core-seconds saved take about 1 s off the lag. The largest items are the allocation of tmpfs pages for volumes (6), gap queries (8), the spool (5) and
+page faults (4).
