@@ -21,7 +21,7 @@ const (
 	maxBalancingRenewals = 20
 	// maxProposals bounds the nodesets that one scan computes for each of those purposes, and thereby the time for which it
 	// delays a failover. The order of a map's iteration gives the next scan other cameras.
-	maxProposals = 1000
+	maxProposals = 500
 )
 
 // nodesetPolicy chooses the nodesets of new epochs, and marks the open epochs that would get a better one.

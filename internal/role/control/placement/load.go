@@ -104,6 +104,8 @@ type Load struct {
 	groupBytes       counter[groupKey]
 	groupMemberBytes counter[groupMemberKey]
 	codedEpochCount  int64
+	// groupIndex follows groupBytes once listGroups has built it. A clone has none.
+	groupIndex *groupIndex
 }
 
 // NewLoad returns the load of no cameras.

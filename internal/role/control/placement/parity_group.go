@@ -46,6 +46,7 @@ func getGroupKey(camera *cluster.Camera, group *cluster.ParityGroup) groupKey {
 func (l *Load) addCodedLoad(camera *cluster.Camera, epoch *cluster.Epoch, bytes int64) {
 	key, rowBytes := getGroupKey(camera, epoch.Parity), bytes/int64(epoch.Parity.ColumnCount)
 	l.groupBytes.add(key, bytes)
+	l.groupIndex.setBytes(key, l.groupBytes[key])
 	l.groupMemberBytes.add(groupMemberKey{key, epoch.Nodeset[0]}, bytes)
 	l.recordBytes.add(epoch.Nodeset[0], bytes)
 	l.recordBytes.add(key.encoder, rowBytes)
@@ -80,25 +81,14 @@ func (l *Load) computeGroupCount(topology *Topology, ownRetention, clusterRetent
 
 // listGroups returns up to count usable groups of a retention, the largest first.
 func (l *Load) listGroups(topology *Topology, ownRetention time.Duration, count int) (groups []groupKey) {
-	type sizedGroup struct {
-		groupKey
-		bytes int64
+	if l.groupIndex == nil || l.groupIndex.topology != topology {
+		l.groupIndex = newGroupIndex(topology, l.groupBytes)
 	}
-	var usable []sizedGroup
-	for key, bytes := range l.groupBytes {
-		if encoder, partner := topology.FindNode(key.encoder), topology.FindNode(key.partner); key.ownRetention == ownRetention &&
-			topology.canTakeShards(encoder) && topology.canTakeShards(partner) && topology.code.canPairRows(encoder, partner) {
-			usable = append(usable, sizedGroup{key, bytes})
+	groups = make([]groupKey, 0, count+1)
+	for _, group := range l.groupIndex.listUsable() {
+		if group.bytes != 0 && group.ownRetention == ownRetention && len(groups) < count {
+			groups = append(groups, group.groupKey)
 		}
-	}
-	slices.SortFunc(usable, func(a, b sizedGroup) int {
-		if a.bytes != b.bytes {
-			return cmp.Compare(b.bytes, a.bytes)
-		}
-		return cmp.Or(cmp.Compare(a.encoder, b.encoder), cmp.Compare(a.partner, b.partner))
-	})
-	for _, group := range usable[:min(len(usable), count)] {
-		groups = append(groups, group.groupKey)
 	}
 	return groups
 }
@@ -190,7 +180,12 @@ func (l *Load) listCandidateGroups(request CodedRequest, members []Member) []gro
 			groups = append(groups, key)
 		}
 	}
-	near := slices.DeleteFunc(slices.Clone(groups), func(key groupKey) bool { return !isMember[key.encoder] })
+	var near []groupKey
+	for _, key := range groups {
+		if isMember[key.encoder] {
+			near = append(near, key)
+		}
+	}
 	if len(groups) > maxReachedGroupCount && len(near) >= minColumnCount {
 		return near
 	}
