@@ -103,6 +103,12 @@ A gateway with four defects, each in segment 25 of 60 cameras, in a real run of 
 
 The mock gateway's table runs with batches too, and its tests of late and omitted segments also pass with `-other-cameras 5999`. An absence of 21 ms is caught. One below the 20 ms of a batch can pass, which the last release would have caught more often.
 
+An independent check seeded eight more defects in real nodes, at 240 cameras and the six in video also at 2,100, and all were caught. It found three limits of coverage:
+
+- Above 200 cameras, first reads go to a gateway that also sends the events, and so rarely has to ask the owner for its watermark.
+- No range is read right after an acknowledgement.
+- A paused owner that resumes unfenced, and loses a camera only later, gives no sample of a failover's phases. No verdict depends on those.
+
 ### What an audit costs
 
 **I had expected reads to be the cost. It is the audits.** With batches and a period of 5 s, 1,000 cameras took 1.50 cores in the checker and the gateways, against 1.05 with ranges and 13 s. An audit is two HTTP requests and 19 calls between nodes:
@@ -113,6 +119,18 @@ twice a watermark, four fences and four lists, and a status. Profiles of 2,700 c
 | A list of gaps asks control for unseen imports only if a gap overlaps the request, and not for one in the minute's margin | Up to 0.06 cores on the gateway. At 200 audits a second, control fell from 0.36 to 0.11. |
 | It asks the owner for no stage statistics | Not visible in the gateway's profile. |
 | gRPC's read buffer is off, since TLS and the socket have their own | 93 MB of a gateway's 450 MB of heap at 600 machines, from a heap profile before the change |
+
+`metro-local.yaml` at 6,000 cameras on a VM of 32 cores, alternating, with the same seeds. The gateways' share includes 50 playbacks, 20 consoles and their idle work, and other roles changed between the commits too.
+
+| stolen CPU | version | checker and gateways, cores | simulators | whole host | verdicts |
+| --- | --- | --- | --- | --- | --- |
+| Up to 1% | Ranges, `08720e8` | 6.02, 6.16 | 3.5, 3.7 | 26.5, 26.3 | Both pass. The first misses two targets. |
+| Up to 0.1% | Batches, `8b0ee29` | 5.70, 5.61, 5.68 | 2.8 | 24.7, 23.7, 24.3 | All are valid and meet every target. Two pass. |
+| 15 to 37% in the batches' runs | `bb87e2b`; batches without the limit on reads | starved | 3.4 | 28 to 30 | None is valid, and one of `bb87e2b` did not start. |
+
+So the strict checker costs 0.95 millicores a camera, 7% less than the sampling one, against an aim of 0.54. An idle host decides validity more than the checker does.
+The third run failed in the product. Two cameras moved as they returned from F1, and the old owner's imported first segment ends 102 ms before the new epoch with no frame missing.
+That is what the segmenter's estimate of the frame interval lacks after four frames at 5 frames/s. Why they moved was not traced.
 
 What stands in the way of a fifth is the audit: at one for each 5 s it is 0.8 millicores by itself. Fences could travel with the lists, which by arithmetic saves a sixth of it. More needs one request that lists many cameras, and one message for each record node.
 
