@@ -132,6 +132,8 @@ So the strict checker costs 0.95 millicores a camera, 7% less than the sampling 
 The third run failed in the product. Two cameras moved as they returned from F1, and the old owner's imported first segment ends 102 ms before the new epoch with no frame missing.
 That is what the segmenter's estimate of the frame interval lacks after four frames at 5 frames/s. Why they moved was not traced.
 
+With 1,000 cameras in one shard, and so audits every 5 s, the gain over `bb87e2b` is within the noise: 1.73 cores against 1.57 to 1.68 in runs of 20 s on a crowded host, and 1.04 in a later one of 40 s.
+
 What stands in the way of a fifth is the audit: at one for each 5 s it is 0.8 millicores by itself. Fences could travel with the lists, which by arithmetic saves a sixth of it. More needs one request that lists many cameras, and one message for each record node.
 
 ### Simulators
