@@ -13,6 +13,8 @@ The layout is the same, since every tail came from the slowest few of many machi
 The first attempt never started: 14 substreams did not connect, and a goroutine dump showed [a deadlock](bugs/canceled-dial-of-a-name.md). My rebuild with its fix failed and I did not notice, so
 **the second attempt ran with that bug too.** It started, and all 6,000 cameras were recorded and analyzed after 5.9 s.
 
+I had also overlooked that parity needs a retention of 128 s, so this run says nothing about it.
+
 **The run is invalid, and it breaks promises.** 86,903 segments expired unread, against 914 before, and one console's machine fell 1.4 s behind.
 
 | violation | second run | this run | remarks |
