@@ -28,3 +28,8 @@ The source is a flag in the segment's header and not in the epoch, so that it su
 
 On the virtual clock, with every frame compared with the simulator's bytes, order and capture time: 20 s gaps with a clock that is 7 hours off and 400 ppm slow, without RTCP, with a GOP of 4 s and with B-frames were filled without a
 lost or repeated frame, and 7 minutes took two epochs. The calls and the replay's headers and flags were compared with ONVIF's WSDL files and Streaming Specification. Recordings are listed by `GetRecordings`; the search service is not used.
+
+GStreamer 1.22's ONVIF server replayed 150 frames each of H.264, H.264 with B-frames and H.265, from the keyframe before the range and with the right times. It counts a range from 1900, so a proxy changed the year. It marks no last frame, so
+those replays ended at the idle timeout. It has no SOAP, and the whole path ran only against the simulator.
+
+The reboot test also found that a range from the first second of 1970 was sent as the year 1, since the zero time means none elsewhere.

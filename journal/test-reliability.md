@@ -121,3 +121,24 @@ Not fixed, and seen only with pauses or with over five clusters on each core:
 
 - A record node that gets no answer from a slow leader within 0.5 s counts as having none, so the tests of a cut-off gateway got 200 instead of 503.
 - A trial after a stall of the camera changed the owner that the backup test expects, and a stall made a gateway take a former owner for silent.
+
+## A property and a rebalancing move
+
+CI failed twice on a commit that had passed it before.
+
+| failure | how it was found | cause |
+| --- | --- | --- |
+| `TestSampledFrameIsReadAtTheFirstTickAfterItsArrival` | After 842 cases; CI runs 100 | The property. The schedule also awaits a frame that is due up to 200 µs before a slot, and the test counted that as early reads. That frame now has the same limits as the sampled one: 900,000 cases pass. |
+| `TestRecordingAndMotionAlerts` | 2 of 6 runs on a busy host; then 0 of 20 | **Product.** [A measurement moved healthy cameras.](bugs/measurement-moves-cameras.md) |
+
+The first test's limit had gone from 6 ms to the tick of 24.25 ms. That is the design, and it is within the 25 ms that an alert may gain, which the test now states.
+
+Every other `rapid` property passed 20,000 cases. Repeating new tests found one more flake before CI did: the browser's search test failed 5 of 13 runs, because the index omitted a second in which an intruder stood still.
+
+Two loosened checks were restored:
+
+- The send window's 150 ms, by [fixing the window](bugs/window-on-distant-thin-link.md).
+- `TestBurstingCameraDelaysAnotherByAtMostTwoBatches` had come to yield after each append. Without that, its last append is accepted if the writer happens to start just before it: 1 of 10 runs, and 0 of 200 at `bb87e2b`,
+  whose writer did not yield. The test now runs both bursts, and bounds the number of accepted segments instead of naming the last.
+
+**Lesson.** One green run of a property says little. A failure rate of 1 in 800 cases fails one CI run in eight.

@@ -36,6 +36,9 @@ func (c *simulatedCamera) buildSpec() api.CameraSpec {
 	if c.Class.RecordOnly {
 		spec.SubURL = ""
 	}
+	if c.Class.Behavior.SDCard {
+		spec.ONVIFURL, spec.SDCard = c.info.ONVIFURL, true
+	}
 	return spec
 }
 

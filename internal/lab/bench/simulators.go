@@ -137,7 +137,8 @@ func (c *Command) startSimulator(ctx context.Context, p *simulatorPool, director
 		host = emulation.RouterHost
 	}
 	process := exec.Command(cmp.Or(c.Executable, executable), "simulate", "--cameras=0", "--listen="+host+":0",
-		"--control-listen=127.0.0.1:0", "--ready-file="+readyPath, "--lateness-limit="+c.LatenessLimit.String())
+		"--onvif-listen="+host+":0", "--control-listen=127.0.0.1:0",
+		"--ready-file="+readyPath, "--lateness-limit="+c.LatenessLimit.String())
 	process.Env = append(os.Environ(), "FAIRCAM_SIMULATOR_TOKEN="+token, fmt.Sprint("GOMAXPROCS=", threadCount))
 	process.Stdout, process.Stderr = logFile, logFile
 	subprocess.BindToParent(process)

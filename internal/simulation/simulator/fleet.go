@@ -170,6 +170,9 @@ func (s *Simulator) describeCameras(cameras []*camera, requestHost string) []Cam
 			ID: config.ID, MainURL: baseURL + string(MainStream), SubURL: baseURL + string(Substream),
 			MainSchedule: described.streams[0].Schedule, SubSchedule: described.streams[1].Schedule, Config: config,
 		}
+		if _, port, err := net.SplitHostPort(s.onvifAddress); err == nil {
+			infos[index].ONVIFURL = fmt.Sprintf("http://%s/%s/onvif/device_service", net.JoinHostPort(host, port), config.ID)
+		}
 	}
 	return infos
 }

@@ -13,8 +13,10 @@ import (
 type CameraInfo struct {
 	ID string `json:"id"`
 	// MainURL and SubURL are rtsp://HOST:PORT/ID/main and /ID/sub, without credentials.
-	MainURL      string   `json:"main_url"`
-	SubURL       string   `json:"sub_url"`
+	MainURL string `json:"main_url"`
+	SubURL  string `json:"sub_url"`
+	// ONVIFURL is the camera's own device service. It is empty without Options.ONVIFAddress.
+	ONVIFURL     string   `json:"onvif_url,omitempty"`
 	MainSchedule Schedule `json:"main_schedule"`
 	SubSchedule  Schedule `json:"sub_schedule"`
 	// Config has every default filled in, and no password.
