@@ -50,7 +50,7 @@ The gate is where the credentials are sent, after the challenge. At the dial it 
 Credentials that a running session uses are not gated: a rejection then concerns one channel. With 16 channels and a wrong password, the first minute has at most 6 failed logins
 on 1 or 3 nodes, where each of the 32 streams had 5.
 
-Each node's first login used to precede any exchange, so 16 nodes made 16. Credentials that were just entered now wait for a turn, which costs 0.7 s and one more exchange. A successor and a reconnecting stream do not wait,
+Each node's first login used to precede any exchange, so 16 nodes made 16. Credentials that were just entered now wait for a turn, which costs 0.7 s and one more exchange. That time is part of the `starting` gap, and does not count against the dial's timeout. A successor and a reconnecting stream do not wait,
 since that would lengthen a gap, so a password that is changed on the device still fails once on each node. The counts are keyed by a digest of the credentials, so one wrong password behind a proxy delays no other.
 Of 150 simulated runs each, with 3 and 16 nodes and 0.5 s for an exchange:
 

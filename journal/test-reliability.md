@@ -135,6 +135,14 @@ The first test's limit had gone from 6 ms to the tick of 24.25 ms. That is the d
 
 Every other `rapid` property passed 20,000 cases. Repeating new tests found one more flake before CI did: the browser's search test failed 5 of 13 runs, because the index omitted a second in which an intruder stood still.
 
+Three more failures came from repeats and from the next CI run:
+
+| failure | rate before, and after | cause |
+| --- | --- | --- |
+| Three tests of session yields with 16 nodes, in `capture/device` | 10%, 3% and 1%; then 0 of 280, 2,000 and 2,000 | **Product.** A probe that got a freed session kept it for 0.5 s or until its first frame, so the claimant was refused again and higher ranks yielded too. It now ends 30 ms after the response to PLAY. |
+| Five tests of `test/audit` | One CI run, all in their first seconds | **Product.** The wait for a [login turn](shared-devices.md) counted against the dial's timeout, so a new camera's first gap was `camera_unreachable`. |
+| `TestTakeoversLoseNoMessageAndFailingOnesDoNotHoldTheCursor` | One CI run, by the race detector | The test waited for the dispatcher while the retry queue could still add to it. `worker.run` has the right order. |
+
 Two loosened checks were restored:
 
 - The send window's 150 ms, by [fixing the window](bugs/window-on-distant-thin-link.md).

@@ -70,6 +70,7 @@ type evaluation struct {
 	onsetToAlert, sampleToAlert timeSeries
 	recordingLag, frameAge      timeSeries
 	timestampError              *Distribution
+	unrecordedDuration          *Distribution // has one sample for each camera
 	resumeTimes, failoverGaps   map[*Fault]*Distribution
 	// These have the samples of the cameras that are healthy for the whole run.
 	alwaysHealthy struct{ onsetToAlert, recordingLag, frameAge *Distribution }
@@ -83,6 +84,8 @@ type cameraEvaluation struct {
 	*CameraTruth
 	observed   CameraObservation
 	exemptions exemptions
+	// unrecordedDuration sums the intervals of the run's frames that are in no segment.
+	unrecordedDuration time.Duration
 }
 
 func (c *cameraEvaluation) addIfAlwaysHealthy(distribution *Distribution, at, value time.Duration) {
@@ -105,6 +108,7 @@ const (
 
 func (e *evaluation) evaluateCamera(camera *cameraEvaluation) {
 	e.evaluateRecording(camera)
+	e.unrecordedDuration.AddSample(camera.ID, 0, camera.unrecordedDuration)
 	e.evaluateFrameAge(camera)
 	e.countMoves(camera)
 	e.measureSegmentPhases(camera)
@@ -134,6 +138,7 @@ func newEvaluation(truth *Truth, observations *Observations) *evaluation {
 	for name, distribution := range map[string]**Distribution{
 		"timestamp_error": &e.timestampError, "always_healthy.onset_to_alert": &e.alwaysHealthy.onsetToAlert,
 		"always_healthy.recording_lag": &e.alwaysHealthy.recordingLag, "always_healthy.frame_age": &e.alwaysHealthy.frameAge,
+		"unrecorded": &e.unrecordedDuration,
 	} {
 		*distribution = e.getDistribution(distributionKey{Name: name})
 	}

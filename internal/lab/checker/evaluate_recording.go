@@ -249,6 +249,9 @@ func (e *evaluation) countLostFrames(camera *cameraEvaluation, h hole, causes []
 	for sequence := h.firstSequence; sequence < h.endSequence; sequence++ {
 		at := camera.getCaptureTime(sequence)
 		e.addCount(measureUnrecordedFrames, at)
+		if e.run.Contains(at) {
+			camera.unrecordedDuration += camera.getCaptureTime(sequence+1) - at
+		}
 		kind := camera.exemptions.classifyLoss(at)
 		if !e.run.Contains(at) || kind == "" {
 			continue

@@ -40,6 +40,7 @@ func (e *evaluation) measureRun() Measures {
 	}
 	measures.AddPercentiles("resume_ms", resumeTimes.GetPercentiles())
 	measures["failover_gap_ms.max"] = failoverGaps.GetPercentiles().Max
+	measures.AddPercentiles("unrecorded_ms", e.unrecordedDuration.GetPercentiles())
 	measures.AddPercentiles("timestamp_error_ms", e.timestampError.GetPercentiles())
 	measures.AddPercentiles("always_healthy.onset_to_alert_ms", e.alwaysHealthy.onsetToAlert.GetPercentiles())
 	measures.AddPercentiles("always_healthy.recording_lag_ms", e.alwaysHealthy.recordingLag.GetPercentiles())
