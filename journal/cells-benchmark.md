@@ -52,6 +52,9 @@ The table has the slowest consumer of the hub after the cell's first, without th
 
 The backlog took 147 s, where the rate allows 125. The centre's loss cost 3 s, and 1,000 alerts that the live stream had delivered at the heal were paced again.
 
+A second run, with seed 77 and the live stream's receipts, also passed. The backlog took 126 s, and the hub added at most 31, 46 and 394 ms in the first three rows. The last row had 23 ms: I did not check whether that machine
+served the hub. It missed the target for memory: a process grew by 144 MiB against 128, after 119 in the first run. Gateways have the largest peak (202 MiB); that is not profiled.
+
 ## Cells on one host
 
 `metro-cells.yaml` with 3 cells of 240 cameras passed on 8 CPUs, with the hub on 8 others. The cells used 5.2 cores: 1.4 for each cell's nodes, of which 0.34 is calibrated detection, 0.19 for its simulator and
