@@ -145,3 +145,20 @@ The checker itself took 0.49 and 0.46 cores, and 0.39 with two threads; that was
 
 At 24,000 cameras the checker reported 229 alerts as never stored. They were all alerts of all nodes between 126.8 and 128.3 s, and such sharp edges pointed to the checker. It listed the last minute every 5 s, which is 12,000 alerts, under a timeout of 4 s.
 By those edges no listing succeeded from 127 to 188 s, and the window moved on regardless. Each 5 s is now listed three times, the last at the same age as before, and a failed query is repeated until its alerts expire.
+
+## Open: reads on hosts whose CPU is stolen
+
+A second run of 6,000 full-rate cameras on separate machines, with first reads at each acknowledgement, was worse: 86,903 segments expired unread, and 491 were reported lost after timeouts.
+A segment of 4 Mbit/s fills a batch, so these were single reads, as in the last release. Two things differed from the first run:
+
+- Of 28 checker hosts, 14 had a quarter or more of their CPU stolen, against 3. One had 63%, and received 210 of the 800 Mbit/s that it needed.
+- Each shard had a second gateway, on the next host. **That was my advice, and it was wrong.**
+
+One failed request moves all of a shard's requests to its next gateway for 4 s. The samples show what follows. One shard read at full rate for about 7 s, and then for 3 to 4 s almost nothing, while the next host sent 20 to 500 Mbit/s.
+Its 96 reads share that rate, so they time out together, mostly in the body (459 of the 491), and the shard returns with a longer backlog. Hosts that can read little more than the video's rate never catch up.
+Why the remote gateway is so slow was not measured. The send window, whose target delay is 12 ms, is the suspect, and that would affect players too.
+
+**A guess that was not confirmed:** that the send window also throttles a client on the gateway's own machine. A fixed window of 2 MiB for such clients changed nothing on a crowded host (8,875 and 9,592 Mbit/s before, 8,731 and 9,539 after).
+With the gateway stopped five sixths of the time it gained 12% (2,420 and 1,959; 2,744 and 2,176). It was not kept.
+
+To try next, in this order: give each shard only its own gateway; let a timeout move only the repeated request while the gateway still completes others; and time a read out on a lack of progress, so that a slow gateway's work is not discarded.
