@@ -30,7 +30,8 @@ On the virtual clock, with every frame compared with the simulator's bytes, orde
 lost or repeated frame, and 7 minutes took two epochs. The calls and the replay's headers and flags were compared with ONVIF's WSDL files and Streaming Specification. Recordings are listed by `GetRecordings`; the search service is not used.
 
 `scenarios/sd-cards.yaml` has not yet met its target of under 1 s for each camera. On 8 quiet CPUs, 887 of about 64,000 missed frames were still unrecorded 58 s after the storm, and live video met its targets. That run did not measure each camera.
-On an overloaded host the median camera lost nothing, but some had their whole gap left.
+On an overloaded host the median camera lost nothing, but some had their whole gap left. No frame at all was lost with 50 cameras, or with 200 and 103 s after the storm, one run each on a busy host.
+So the fill is probably too slow for the scenario, not incomplete: 8 replays at a time on each node need about 40 s, and a deferred one waits another 20 s.
 
 GStreamer 1.22's ONVIF server replayed 150 frames each of H.264, H.264 with B-frames and H.265, from the keyframe before the range and with the right times. It counts a range from 1900, so a proxy changed the year. It marks no last frame, so
 those replays ended at the idle timeout. It has no SOAP, and the whole path ran only against the simulator.
