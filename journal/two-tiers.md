@@ -80,4 +80,4 @@ the congested crops alone take nine tenths of the cores. The whole-picture reser
 three quarters of the reservation.
 
 My first try, a flat 85%, admitted 33 on the slower host. That showed a second fault: the model's timing varied from 14 to 18 ms between starts, and included the scaling that the capture node's share already counts. It is now the fastest
-of up to 24 runs on a mosaic.
+of up to 24 runs on a mosaic. The faster host then admits 44 and 47, with alerts within 1.7 s.
