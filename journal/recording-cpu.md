@@ -303,3 +303,21 @@ A scan by lanes had gained only 18% before. This one needs three operations for 
 
 **The kernel's receive work.** `compare` now reports the software interrupts on the cameras' CPUs. In the simulator's profile, receiving took 170 µs with a write for each frame and 1,340 with one for each packet, or 3.8 µs a packet. A fifth of that
 sends acknowledgements, and the rest is ordinary IP and TCP input, without collapsing of buffers or wakeups. MediaMTX would pay it too. Only a network card's receive offload can lower it, and none was available.
+
+### Together
+
+The final series on an idle host, at `81d788af`, **did not confirm these gains,** and both targets are still missed.
+
+| three alternating runs, `--warm-up 12s --duration 5s` | result |
+| --- | --- |
+| 300 main streams, cameras per core | 431, 426, 429; MediaMTX 188, 219, 222; tuned 224, 250, 281. That is 2.0 and 1.7 times, as before. |
+| Eight converged machines, µs; `bb87e2b` / now | 12,276 / 3,463; 13,503 / 6,824; 8,699 / 5,722 |
+
+The second row measures something else than intended: the p99 of the lag was 1.8 to 2.1 s in both builds. `compare` sizes the quota for the measurement alone, here 4 GB, which this warm-up fills, so the nodes were presumably evicting. The first row may include the
+first collapse of the heaps, which falls between 6 and 10 s or later and is dearest on memory that a VM has never touched. Neither cause was verified. The next series needs a warm-up of 25 s and a quota that covers it.
+
+Two comparisons in a steadier state ran their builds at the same time on a busy host. With 80 main streams after 24 s, capture and record nodes took 3,000 µs against 3,440 at `08720e88`, or 13% less, in one run; later collapses were about 1% of that.
+Three converged machines at `3cfcdbf0`, before the scan and the longer commit interval, took 0.40, 0.38 and 0.39 of `bb87e2b`. By that method the earlier changes had multiplied to 0.48, where an idle host showed 0.39.
+
+What remains above twice the limit is in the table's lower half: sending, wakeups, messages and per-frame bookkeeping, none of whose parts exceeds 5%. The largest step left would be to acknowledge without the announcement, which is half of the messages and would allow reads at every fourth tick, for an
+estimated 12%. Readers would then have to complete a segment that they find on one node only.
