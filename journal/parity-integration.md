@@ -18,8 +18,17 @@
 
 ## Results
 
-`BenchmarkParity`, 14 record processes, 150 cameras, a retention of 10 minutes: two copies take 2.046 raw bytes a byte, and the recording lag is 1.3 to 1.4 s with and without parity.
-docs/performance.md has the current figures.
+`BenchmarkParity`, 14 record processes, 150 cameras, a retention of 10 minutes. Each pair ran at the same time on the same CPUs and disk, the last on idle CPUs.
+
+| pair | raw bytes a byte: two copies, parity | record CPU, s/GB | increase | worst lag, s |
+| --- | --- | --- | --- | --- |
+| 1 | 2.045, 1.293 | 6.22, 7.51 | 21% | 1.35, 1.60 |
+| 2 | 2.047, 1.289 | 6.97, 7.94 | 14% | 1.33, 1.35 |
+| 3 | 2.048, 1.271 | 7.75, 8.82 | 14% | 1.34, 1.40 |
+| 4 | 2.046, 1.279 | 6.55, 8.01 | 22% | 1.39, 1.37 |
+
+So the limit of 15% more CPU is missed. Nothing expires during the run, so only parity pays for deleting files, and its windows are 16 s instead of 256. In a profile of 1.2 GB, deleting journals took 0.28 s,
+sending rows under TLS 0.26, checksums 0.1 and the arithmetic 0.09. Reusing journal files, and sending rows as video is sent, are the next steps.
 
 `BenchmarkErasureUnderLoad`, 18 machines in six racks: two machines and then a rack were erased. All 4,733 coded segments read back identical, playback started in 46 and 54 ms, repair took 25 and 23 s,
 and the lag stayed under 1.3 s. `BenchmarkCodedVideoThroughItsLifetime` adds six power losses, a decommission, a hold one second before the expiry, and both changes of retention.
@@ -32,12 +41,15 @@ In a rolling upgrade of eight nodes from bb87e2b, nothing was coded before the c
    admission counts the granularity of small groups, a full node stays usable for coding, and a row may evict as a live write does. The lesson: once admission counts parity, falling back to two copies is not the safe choice.
    At 98% of the limit, 150 cameras then ran without loss.
 2. **A mutation escaped.** After the core changed, overlapping rounds were not caught in 4,000 seeds. The simulation had no stall between a round's verdict and its drop. With one, seed 861 catches it.
-3. **The study's 400 MB/s was too little.** It gave 17.5 to 26.7 hours for a machine and 2.95 for a disk. Decoding may now use four times `--repair-rate`.
+3. **The study's 400 MB/s was too little.** It gave 17.5 to 26.7 hours for a machine and 2.95 for a disk. Decoding may now use four times `--repair-rate`, which gives 17.8 and 1.97.
+4. **A record node grew by 530 MiB** when a rack was erased in `scenarios/parity.yaml`. I blamed the separate limits on batches for its own stripes and for each requested row, but one limit for all
+   still gave 474 and 541. The cause was garbage: each batch allocated ten columns. With pooled buffers it is 316, under the promise of 512 and over the target of 128.
 
 ## Limits
 
 - Shortening one camera's retention gives its whole group's stored video second copies. Encoding the rest again would avoid that.
 - Video whose two rows are lost, or which was recorded with too few machines, keeps two copies until it expires.
+- On 14 machines of 368 MB at 98% of the admission limit, most stripes of an erased machine found no spare space, and tolerated one failure until they expired. At 87% repair took under 20 s.
 - Video without a retention, and video beyond a camera's budget, is not coded.
 - The frames before the expiry time that lead to the first retained keyframe have one copy, once their stripe has expired.
 - Journals share the video disks. Under the hard disk model, twelve disks encode 48 s of 75 feeds in 7 s, beside recording and 25 playbacks. Decoding is only computed, with a seek for each segment.

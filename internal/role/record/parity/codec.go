@@ -9,6 +9,7 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
@@ -78,9 +79,9 @@ func (m *Manifest) findEntries(column int, bytes Range) (first, end int) {
 	return first, max(first, end)
 }
 
-// assembleColumn returns nil if a body is missing or does not match its entry.
-func (m *Manifest) assembleColumn(column int, bytes Range, getBody func(*Entry) []byte) []byte {
-	shard := make([]byte, bytes.Size)
+// assembleColumn fills shard, which has the size of bytes. It returns nil if a body is missing or does not match its entry.
+func (m *Manifest) assembleColumn(shard []byte, column int, bytes Range, getBody func(*Entry) []byte) []byte {
+	clear(shard)
 	for index, end := m.findEntries(column, bytes); index < end; index++ {
 		entry := &m.Entries[column][index]
 		body, start := getBody(entry), m.offsets[column][index]-bytes.Offset
@@ -186,7 +187,9 @@ func (m *Manifest) rebuildShard(target int, bytes Range, source Source) ([]byte,
 	shards, required := make([][]byte, columnCount+RowCount), make([]bool, columnCount+RowCount)
 	for shard := 0; shard < len(shards) && presentCount < columnCount; shard++ {
 		if shard < columnCount && shard != target {
-			shards[shard] = m.assembleColumn(shard, bytes, source.GetBody)
+			buffer := bufferpool.Get(int(bytes.Size))
+			defer buffer.Release()
+			shards[shard] = m.assembleColumn(buffer.Bytes, shard, bytes, source.GetBody)
 		} else if shard != target {
 			shards[shard] = source.GetRow(shard - columnCount)
 		}

@@ -29,6 +29,8 @@ const rebuildRow rpc.Method[rowRequest, rpc.Empty] = "repair.v1/RebuildRow"
 const (
 	// A batch reads rebuildBatchBytes of each other shard, each from one disk, and takes about 90 MB of memory.
 	rebuildBatchBytes = 4 * coded.ChunkSize
+	// maxReadingBatchCount bounds the memory of a node, for which many others may request rows at once.
+	maxReadingBatchCount = 3
 	// maxRebuiltStripeCount stripes at a time, from unrelated windows, keep the disks of the other machines busy.
 	maxRebuiltStripeCount = 6
 	// A row has rowBatchCount batches in flight.
@@ -153,7 +155,11 @@ func (r *round) sendSpan(ctx context.Context, transfer stripeTransfer, stream *c
 }
 
 func (r *Repairer) readBatch(ctx context.Context, manifest *parity.Manifest, shard int, batch parity.Range, consume func([]byte) error) error {
+	if err := r.readingBatches.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	data, readBytes, err := r.Stripes.ReadForRepair(ctx, manifest, shard, batch)
+	r.readingBatches.Release(1)
 	if err != nil {
 		return err
 	}

@@ -91,6 +91,7 @@ type Repairer struct {
 	receiveLimiter  *rate.Limiter
 	decodeLimiter   *rate.Limiter
 	receiveWindow   *semaphore.Weighted
+	readingBatches  *semaphore.Weighted
 	roundRequests   chan struct{}
 	logLimiter      rate.Sometimes
 	// evacuationLimiter bounds the rounds that received copies start. The round that follows a requested one covers the rest.
@@ -121,8 +122,9 @@ func New(server *rpc.Server, config Config) *Repairer {
 	r := &Repairer{
 		Config: config, sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
 		inventoryClient: config.Client.Clone(), receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
-		decodeLimiter: rate.NewLimiter(min(limit*decodeRateFactor, rate.Inf), burstBytes),
-		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
+		decodeLimiter:  rate.NewLimiter(min(limit*decodeRateFactor, rate.Inf), burstBytes),
+		readingBatches: semaphore.NewWeighted(maxReadingBatchCount),
+		roundRequests:  make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
 	r.reservation.refresh.Interval, r.evacuationLimiter.Interval = callTimeout, maxRetryInterval
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})
