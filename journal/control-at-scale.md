@@ -68,7 +68,8 @@ The middle column's changes were measured only together, with those of the views
 A wrong guess: after the first version the followers still relayed heartbeats while idle. A node whose heartbeat had once been late avoided the leader for 30 s. It now returns
 once the late reply arrives, and idle followers went from 0.54 to 0.05 cores.
 
-One heartbeat for each machine was not built. A machine's roles can be separate processes that fail separately, and it would save 3 of its 7 heartbeats a second.
+The nodes of one process later came to share the capture node's frames, which leaves 4 of a machine's 7 a second. Separate processes keep their own, since they fail separately. The idle leader of 1,250
+machines then used 0.95 cores, against 1.28; that is one run each, with other changes.
 
 ## Long histories
 
@@ -87,16 +88,7 @@ that, because the emulators were seconds late. Their profile showed why: each re
 its watch. The set now follows the updates. One run since: 2.45 s and no false failure in any phase; 1.1 s for a machine, 1.3 s for a rack, 17 s for a restart of all control nodes.
 Real machines would each have scanned on their own CPUs, so the rig overstated the effect.
 
-Not bounded:
-
-- A returning control node is ready, and is offered for watches, some seconds before it has loaded this history.
-- A gateway still holds every epoch: about 330 MiB here. Reading old ones on demand needs a source other than control (`epoch-history.md`).
-- The first snapshots of all record nodes, without persisted views, take 30 s.
-- An audit asks about every epoch of each camera that has one on the changed node. It runs beside the writer, and was a third to a half of the leader's CPU after a rack's failure.
-- The event group's five members get every camera's background: 15 kB each 30 s with `motion`, so 96 Mbit/s at 24,000, and 2 kB with a model. Keeping it on the camera's nodeset would
-  scale, but a successor could not tell which epoch has the newest copy without waiting for a dead member.
-- Repair opens a connection to each partner in each round. The stable ring keeps the partners near the 24 of a subset until machines join.
-- The emulators have no full inventories: each epoch has one run.
+[What gateways and the event group carry](whole-cluster-state.md) continues this.
 
 ## Where one cluster ends
 

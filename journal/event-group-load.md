@@ -6,6 +6,7 @@ I suspected the 200 alerts a second, and then the playbacks. A profile with 27 g
 announcements of ownerless gaps. Each gateway read 50 cameras a second, each read went to five members, and the first sweep of 24,000 cameras outlasts a run: 1,500 reads a second on each member.
 
 Now only the first three running gateways announce and sweep, and a list asks three members, and the others after a failure or 50 ms. By calculation that leaves 90 reads a second.
+In the small run, a member's lists fell from 0.40 to 0.08 s of CPU in 15 s. The large run has not been repeated.
 
 ## The same run's other findings
 
