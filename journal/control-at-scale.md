@@ -94,3 +94,7 @@ Real machines would each have scanned on their own CPUs, so the rig overstated t
 
 It refuses more than 4,096 nodes, which is 1,365 converged machines, and 50,000 cameras. Just below both, nothing breaks in a steady state. An election then takes 3 cores for 5 s,
 and a failover that coincides with it misses 2.5 s. History comes first: the leader needs about 0.4 GiB for each million epochs, and a backup's limit of 1 GiB is about 10 million.
+
+With 50,000 cameras and 50 epochs each, which is 2.5 million, a single failure still meets its target: 1.2 s for a machine, 2.3 s for a rack. What breaks is reloading that history. A returning control node
+takes 9 s. A restart of all takes 42 s and 4.6 GiB, with 21 false failures, although the emulators were then 1.9 s late. After one election the gateway went from 185 to 761 MiB, which I did not
+trace. So one cluster ends near 2.5 million epochs, and at 1.2 million a restart takes 20 s without a false failure.

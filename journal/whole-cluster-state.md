@@ -29,12 +29,13 @@ The new leader started every timeout afresh. But capture nodes retry at the foll
 | 600 machines | not measured | 2.18 |
 | 600 machines, 50 epochs | 2.74 | 2.79 |
 | 1,250 machines | 2.62 | 2.73, 2.94 |
+| 1,250 machines, 50 epochs | not measured | 2.28 |
 
 So the rig shows no gain. The election alone takes 1.4 to 2.2 s there and varies by more than the change saves. Meeting the target needs a shorter election timeout.
 
 Loading the state after an election no longer sums the cameras' load, which the replica keeps. It takes 91 to 183 ms at 600 machines (limit 100), most of it for the planner's index, which misses the cache once or twice for each camera.
 
-**Registration** of 1,250 machines had 2, 8 and 32 false failures in three runs, in which the emulators were 0.5 to 0.8 s late. TLS handshakes were 46% of the leader's CPU then.
+**Registration** of 1,250 machines had 2, 8, 32 and 141 false failures in four runs, in which the emulators were 0.5 to 1.0 s late. TLS handshakes were 46% of the leader's CPU then.
 One admission of 1.2 million epochs had 281, with emulators 0.86 s late. I could not separate the rig's lateness from the leader's.
 
 ## Coded placement
