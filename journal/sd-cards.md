@@ -29,7 +29,7 @@ The source is a flag in the segment's header and not in the epoch, so that it su
 On the virtual clock, with every frame compared with the simulator's bytes, order and capture time: 20 s gaps with a clock that is 7 hours off and 400 ppm slow, without RTCP, with a GOP of 4 s and with B-frames were filled without a
 lost or repeated frame, and 7 minutes took two epochs. The calls and the replay's headers and flags were compared with ONVIF's WSDL files and Streaming Specification. Recordings are listed by `GetRecordings`; the search service is not used.
 
-`scenarios/sd-cards.yaml` has not yet met its target of under 1 s for each camera. On 8 quiet CPUs, 887 of about 64,000 missed frames were still unrecorded 58 s after the storm, and live video met its targets. That run did not measure each camera.
+`scenarios/sd-cards.yaml` has not yet met its target of under 1 s for each camera. In two runs on 8 quiet CPUs, 887 and 815 of about 64,000 missed frames were still unrecorded 58 s after the storm, and live video met its targets. In the second, the worst camera lacked 12.5 s.
 On an overloaded host the median camera lost nothing, but some had their whole gap left. No frame at all was lost with 50 cameras, or with 200 and 103 s after the storm, one run each on a busy host.
 So the fill is probably too slow for the scenario, not incomplete: 8 replays at a time on each node need about 40 s, and a deferred one waits another 20 s.
 
