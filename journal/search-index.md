@@ -55,8 +55,8 @@ is undecided if the region changed outside the zones, or if no model answered.
 
 The unjoined 14 days first took 2.1 s, because each page read all remaining days. A page now reads one day, then two, then four, until it is full. Hard disks were not measured.
 
-**Beside recording.** With 100 simulated cameras on 8 CPUs, 20 clients searched without a pause, over 160,000 times in a run of 20 s and its start. The worst alert took 197 and 198 ms, and 199 and 198 without them. The worst
-recording lag was 1,309 and 1,316 ms, and 1,304 and 1,314 without. That index was seconds long. 6,000 cameras with a full one were not measured.
+**Beside recording.** With 100 simulated cameras on 8 CPUs, 20 clients searched without a pause, over 160,000 times in a run of 20 s and its start. The worst alert of three alternating runs took 197 to 198 ms, and 198 to 220 without them. The worst
+recording lag was 1,309 to 1,316 ms, and 1,304 to 1,327 without. That index was seconds long. 6,000 cameras with a full one were not measured.
 
 ## Not done
 
