@@ -43,7 +43,8 @@ In a rolling upgrade of eight nodes from bb87e2b, nothing was coded before the c
 2. **A mutation escaped.** After the core changed, overlapping rounds were not caught in 4,000 seeds. The simulation had no stall between a round's verdict and its drop. With one, seed 861 catches it.
 3. **The study's 400 MB/s was too little.** It gave 17.5 to 26.7 hours for a machine and 2.95 for a disk. Decoding may now use four times `--repair-rate`, which gives 17.8 and 1.97.
 4. **A record node grew by 530 MiB** when a rack was erased in `scenarios/parity.yaml`. I blamed the separate limits on batches for its own stripes and for each requested row, but one limit for all
-   still gave 474 and 541. The cause was garbage: each batch allocated ten columns. With pooled buffers it is 316, under the promise of 512 and over the target of 128.
+   still gave 474 and 541. Then I pooled the ten columns that each batch allocated: 316 on a busy host, and 464 on idle CPUs. That is close to the promise of 512, and the main cause is
+   not found. A heap profile should come next; the reads that a node serves to many rebuilding nodes are a suspect. On idle CPUs that run kept P1 to P5, and playback started within 170 ms.
 
 ## Limits
 
