@@ -61,6 +61,15 @@ started trials and moved cameras between equally short machines, and the worst c
 The storage wait cannot have a lower threshold, because a slow disk raises it too. A segment's wait for its encoder slot has no such cause. So 250 ms of that, with a wait for a CPU above 5 ms, now
 counts as being behind, and sampling falls within 0.4 s. The scenario cut to 34 s, one run each: worst lag 5.3 s before and 2.8 s after, and 2.4 s with only a third of the machines short. No camera moved.
 
+**The whole scenario still fails on a busy host.** With the host 80 to 99% busy, the 30 s with all machines short had 12.0 and 10.2 s of lag, and 10.8 s without the next section's reserved workers. The part with a third short
+had 2.2 s, and 6.6 s without them. In each run the lag was about steady for 10 to 16 s, and then grew until the limit ended. I first read the series as a peak that drained, but it is indexed by capture time.
+
+Only one of them has a trace. Shedding held the waits under 0.8 s for 16 s. Then about 30 trials, as many as one node had cameras, started within 0.5 s on machines that were themselves shedding. Their setups
+put those machines behind, and segments that then pass through the spool cost more than the machine has. I suspect one late heartbeat: the cluster counts as overloaded only while most nodes have late video, which
+shedding now prevents. No log names a trial's reason, so that is unproved, and I left the failure detector as it is.
+
+A critical camera had a second alert in one run. Its standby raises one when the owner is 1.4 s behind, as frames were then.
+
 ## The floor under saturation
 
 In `halls.yaml` with 270 cameras, a survivor has 72 cameras on one core. Recording needs 0.8 of it and the floor 0.2, so the machine is full before the 22 session setups. Five workers at nice 7

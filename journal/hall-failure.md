@@ -106,7 +106,7 @@ then needed an import, whose two listings waited 5 s each. My traces had missed 
 
 ### At 24,000 cameras
 
-- **One camera had no analysis for 86 s** after a mass reconnection, although it was recorded. I did not find the cause. About 6,000 local reconnections on a starved host left no lane stuck, and the scheduler, the detector
-  connections and the session limits have no path to it that I could see. A dead handshake can delay a substream for 60 s, which is too short. Capture nodes now log such a camera with its lane's state.
+- **One camera had no analysis for 86 s** after a mass reconnection, although it was recorded. I did not find the cause: about 6,000 local reconnections on a starved host left no lane stuck. It was later
+  traced to a deadlock in a canceled dial of a camera's name. Capture nodes now log such a camera with its lane's state.
 - **55 gaps of 1 ms** were unproved joins with slow predecessors. Their timers had ended the last segment, so they reported no next keyframe; they now take it from the following segment. A dead one cannot be asked.
 - The saturated hosts' machines were refilled once, over 40 s, and failed again when all control nodes restarted. That is the planner's intended backoff.

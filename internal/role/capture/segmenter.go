@@ -55,7 +55,8 @@ type segmenter struct {
 	lastFrame      join.Frame
 	lastKeyframe   clock.Time
 	frameInterval  time.Duration
-	gopDuration    time.Duration // of the last complete GOP, or zero
+	firstIntervals []time.Duration // between the first three frames
+	gopDuration    time.Duration   // of the last complete GOP, or zero
 }
 
 func newSegmenter(camera string, duration time.Duration, emit func(*backlogSegment)) *segmenter {
@@ -110,6 +111,12 @@ func (s *segmenter) observeInterval(next join.Frame) {
 	interval := next.Latest.Sub(s.lastFrame.Latest)
 	// The estimate grows slowly, because a segment that ends too late would shorten the gap after it.
 	s.frameInterval = min(max(interval, s.frameInterval*3/4, minFrameInterval), s.frameInterval*5/4, maxFrameInterval)
+	// From defaultFrameInterval it would need 8 frames to reach the interval of a camera with 5 frames/s.
+	if len(s.firstIntervals) < 2 {
+		if s.firstIntervals = append(s.firstIntervals, interval); len(s.firstIntervals) == 2 {
+			s.frameInterval = max(s.frameInterval, min(s.firstIntervals[0], interval, maxFrameInterval))
+		}
+	}
 	if next.KeyframeHash != 0 {
 		s.gopDuration, s.lastKeyframe = next.Latest.Sub(s.lastKeyframe), next.Latest
 	}

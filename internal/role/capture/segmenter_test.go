@@ -40,6 +40,23 @@ func TestSegmentsEndAtKeyframesAndStayNearTheirDuration(t *testing.T) {
 	}
 }
 
+func TestFirstSegmentOfASlowCameraEndsOneIntervalAfterItsLastFrame(t *testing.T) {
+	for name, test := range map[string]struct {
+		indexes     []int
+		expectedEnd time.Duration
+	}{
+		"5 frames/s":        {[]int{0, 5, 10, 15, 20}, time.Second},
+		"one long interval": {[]int{0, 10, 11}, 12 * defaultFrameInterval},
+	} {
+		s, _ := newTestSegmenter()
+		session := &rtspSession{}
+		for _, index := range test.indexes {
+			s.addFrame(newTestFrame(session, index, 25), testOrigin)
+		}
+		require.Equal(t, test.expectedEnd, s.finishOpenSegment().Sub(testOrigin), name)
+	}
+}
+
 func TestOnlyALossOrANewSessionEndsContiguousVideo(t *testing.T) {
 	s, segments := newTestSegmenter()
 	session := &rtspSession{}
