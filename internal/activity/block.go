@@ -11,7 +11,7 @@ import (
 	"iter"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // A block is blockMagic, checksum:u32 size:u32 version:u8 kind:u8 start:i64 end:i64, and an encrypted body of that size. The

@@ -8,8 +8,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/videolog/protocol"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // MaxImportDuration is the longest that an import waits for an unfinished one of another node.

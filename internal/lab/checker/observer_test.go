@@ -23,9 +23,9 @@ import (
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/memorynet"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

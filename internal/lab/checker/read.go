@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/api/apiclient"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // maxRangeSize bounds the bytes of one request. A busy gateway shares its rate among all read slots, and their

@@ -13,7 +13,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cli/launcher"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // clockMargin covers the difference between estimated and true capture times.

@@ -23,8 +23,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient/controlenv"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

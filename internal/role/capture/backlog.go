@@ -12,8 +12,8 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/capture/join"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 var errNotInBacklog = errors.New("the segment was settled or passed to the writer meanwhile")

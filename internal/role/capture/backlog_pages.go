@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // A backlog describes at most about two pages of segments in memory, however long it is. One backlogSegment in

@@ -8,8 +8,8 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/capture/join"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // maxRecordedWrites bounds the attempts to store one segment that are remembered.

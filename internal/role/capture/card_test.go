@@ -9,10 +9,10 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/memorynet"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // cardCamera is a recorded channel of a device whose other channel has a card too.

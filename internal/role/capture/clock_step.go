@@ -6,8 +6,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/capture/join"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 var errUnsynchronized = errors.New("the node has not received the cluster time from control yet")

@@ -9,9 +9,9 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // The open gap starts at Coverage.AcknowledgedUntil, and nobody seals the epoch.

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/capture/join"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // maxJoinDistance is how far from a gap the log can contain the proof of a join: a GOP, and a time error as long.

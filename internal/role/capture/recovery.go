@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/faircam/faircam/internal/base/clock"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/capture/join"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // recoverBacklogs returns what an earlier process left in the spool, as offered segments.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/capture/join"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // errProcessStopping ends the wait for a remote segment. Its spool file must stay for the next process.

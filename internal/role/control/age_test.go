@@ -13,9 +13,9 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/control/placement"
 	"github.com/faircam/faircam/internal/testutil/agetest"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const holdDays = 15

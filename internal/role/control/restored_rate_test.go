@@ -13,10 +13,10 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/cluster/pki"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/retention"
 	"github.com/faircam/faircam/internal/role/record/volume"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // storingNode is record-0 of a harness with a real store. It gets its view from the product's watcher.

@@ -13,9 +13,9 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/repair"
 	"github.com/faircam/faircam/internal/role/record/volume"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/controlclient"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 func TestLostVideoOnAFailedDiskIsNotListedAsStored(t *testing.T) {

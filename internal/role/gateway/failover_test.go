@@ -16,9 +16,9 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/simulation/simulator"
 	"github.com/faircam/faircam/internal/testutil/launchertest"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // receiveSegmentEvents returns as soon as count segment events have arrived.

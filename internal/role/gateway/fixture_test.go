@@ -29,11 +29,11 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record"
 	"github.com/faircam/faircam/internal/testutil/controltest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

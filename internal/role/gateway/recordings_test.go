@@ -14,7 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // recordHistory gives camera "a" 2 s of video at 1 s, at 5 h and, in a second epoch, at 5 h 5 s.

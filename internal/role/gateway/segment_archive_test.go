@@ -9,7 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api/apiclient"
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 func TestArchiveHasTheListedSegmentsInOrder(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
 	"github.com/faircam/faircam/internal/role/gateway/window"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

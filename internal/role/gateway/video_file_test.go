@@ -21,9 +21,9 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const h264OpenGOP = mediatest.H264BFrames + " -x264-params open-gop=1:b-pyramid=none"

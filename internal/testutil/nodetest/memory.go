@@ -16,9 +16,9 @@ import (
 	"github.com/faircam/faircam/internal/cluster/node"
 	"github.com/faircam/faircam/internal/cluster/pki"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/simulation/workload"
 	"github.com/faircam/faircam/internal/testutil/memorynet"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // MemoryNetwork connects nodes through package memorynet, so that they can run on the virtual clock of

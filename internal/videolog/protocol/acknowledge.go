@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // commit describes an entry that, like all before it, has had enough durable copies. Every final

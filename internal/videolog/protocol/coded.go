@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // ReadMode says whether a request may use parity. The values are part of the wire format, since cluster.FormatVersion3.

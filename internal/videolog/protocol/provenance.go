@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/faircam/faircam/internal/videolog/segment"
+import "github.com/faircam/faircam/internal/media/segment"
 
 // retainedProvenanceCount covers the windows of a writer and of its successor, in either of which a seal can end.
 const retainedProvenanceCount = 2 * maxWindowSegments

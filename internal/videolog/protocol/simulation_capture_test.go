@@ -8,9 +8,9 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/videologtest"
 	"github.com/faircam/faircam/internal/videolog/protocol"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const segmentDuration = 250 * time.Millisecond

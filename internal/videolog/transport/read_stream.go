@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/videolog/protocol"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // readStreamProtocol has the frames of replicationProtocol. It carries only reads, and answers them in order.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/videolog/protocol"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // Limits of the requests of one connection that run or wait for their response to be sent.

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/knownbug"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // The camera is unreachable for 3 s and moves meanwhile, before another node confirms the outage. Its owner has no

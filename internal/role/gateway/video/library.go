@@ -17,9 +17,9 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/mp4mux"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/gateway/window"
 	"github.com/faircam/faircam/internal/videolog"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/parity"
 	"github.com/faircam/faircam/internal/role/record/volume"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // A row is stored as unencrypted segments whose camera is the stripe's row name, and whose epoch is the row's index. The

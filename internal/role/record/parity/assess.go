@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // rowPeriod is the capture time whose rebuilt rows go to one node, which joins all their epochs.

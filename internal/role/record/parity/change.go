@@ -3,7 +3,7 @@ package parity
 import (
 	"slices"
 
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // Changes is what a survey lacks of an earlier one. A stripe that had AllowsDrop then, and that it does not affect, still has.

@@ -10,7 +10,7 @@ import (
 	"github.com/klauspost/reedsolomon"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // ErrTooFewShards means that more than RowCount shards lack a part of the requested bytes.

@@ -12,7 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // packedStripe has the video of one window of a parity group, with each camera on a machine of its own.

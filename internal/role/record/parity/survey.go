@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // Tolerance is the further loss that a stripe survives. Each value includes the lower ones.

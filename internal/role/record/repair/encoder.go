@@ -14,10 +14,10 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/parity"
 	"github.com/faircam/faircam/internal/role/record/volume"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

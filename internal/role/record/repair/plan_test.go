@@ -11,8 +11,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/control/placement"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // A modelled segment is one minute of 4 Mbit/s, and each camera has one epoch of 14 days.

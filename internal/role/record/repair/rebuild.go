@@ -18,9 +18,9 @@ import (
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/parity"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // rebuildRow makes the called node fetch or compute a row, so that the rows of a lost machine are rebuilt by many.

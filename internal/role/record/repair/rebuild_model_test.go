@@ -14,10 +14,10 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/control/placement"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/parity"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // codedModel is one window of 6,000 uneven cameras on 65 converged machines in twelve racks, placed and packed by the product.

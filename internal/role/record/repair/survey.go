@@ -12,9 +12,9 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/coded"
 	"github.com/faircam/faircam/internal/role/record/parity"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // getRows takes row names, and returns coded.Index.GetCompleteRows for each.

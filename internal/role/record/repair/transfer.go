@@ -14,8 +14,8 @@ import (
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/volume"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 // copyProtocol carries any number of segment frames and an end frame, answered by one result.

@@ -20,8 +20,8 @@ import (
 	"github.com/faircam/faircam/internal/cluster/pki"
 	eventpublisher "github.com/faircam/faircam/internal/eventlog/publisher"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/launchertest"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 const (

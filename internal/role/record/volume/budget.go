@@ -9,7 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // budgetTier says how far a segment exceeds its camera's budget, which is the declared bitrate for the retention. Each

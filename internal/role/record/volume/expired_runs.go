@@ -2,7 +2,7 @@ package volume
 
 import (
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // The segments before an epoch's first stored one can end long before it, if the camera was offline. Only the last

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // All metadata on disk is stored in frames: magic (4 bytes), CRC32C of the rest (4), payload length

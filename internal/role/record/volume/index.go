@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // maxExtentLength bounds the size of an entry block, and how far back a lookup searches.

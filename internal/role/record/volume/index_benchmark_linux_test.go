@@ -16,7 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/base/vfs"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // BenchmarkGenerateIndex and then, in a new process, BenchmarkColdIndex measure a full record node.

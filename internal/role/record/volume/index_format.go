@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // An index file or checkpoint is a header frame followed by one entry block per extent.

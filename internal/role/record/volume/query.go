@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // Inventory is what a store reliably holds of one epoch. It leaves out segments that gave read errors

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // activeDiskBytesPerSecond is the rate that a disk takes before the next one is used: a fifth of a hard disk's

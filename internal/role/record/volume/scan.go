@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"github.com/faircam/faircam/internal/base/vfs"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 // searchChunkSize is the size of each read while searching for a batch header.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	"github.com/faircam/faircam/internal/base/concurrency"
 	"github.com/faircam/faircam/internal/base/vfs"
+	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
-	"github.com/faircam/faircam/internal/videolog/segment"
 )
 
 var hardDiskModel = vfs.Faults{SeekTime: 8 * time.Millisecond, BytesPerSecond: 200e6}

@@ -3,7 +3,7 @@ package volume
 import (
 	"time"
 
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 func TestUnverifiedSegmentsAreARunOfTheirOwnAfterEveryKindOfRestart(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/base/vfs"
-	"github.com/faircam/faircam/internal/videolog/segment"
+	"github.com/faircam/faircam/internal/media/segment"
 )
 
 const (
