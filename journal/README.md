@@ -13,7 +13,11 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [6,000 cameras on one machine](metro-local.md)
 - [Timing the read commands](read-latency.md)
 - [The reconnect storm on one machine](reconnect-storm.md)
+- [One cluster with 24,000 cameras](run-at-24000-cameras.md)
+- [24,000 cameras in 100 cells](run-with-100-cells.md)
+- [The second run at 6,000 cameras](second-run-at-6000-cameras.md)
 - [Runs on separate machines](separate-machines.md)
+- [The third run at 6,000 cameras](third-run-at-6000-cameras.md)
 - [Where the time goes at 6,000 cameras](time-at-6000-cameras.md)
 
 ## Cameras and capture
@@ -35,6 +39,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Lag on a slow capture machine](segment-phases.md)
 - [A recorder as a shared stage](shared-devices.md)
 - [Where the spool and the splice sit](spool-and-splice.md)
+- [A spool of any length, and live video first](spool-pages.md)
 - [Storing every frame, and marking what is unknown](unverified-video.md)
 
 ## Detection
@@ -61,6 +66,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Long epoch histories](epoch-history.md)
 - [Writing to few hard disks at a time](hard-disks.md)
 - [Readers on hard disks](noisy-readers.md)
+- [Parity in the product](parity-integration.md)
 - [Parity in place of the second copy](parity.md)
 - [Placement](placement.md)
 - [Which unencrypted segments a reader trusts](plaintext-segments.md)
@@ -69,6 +75,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Where repair puts a copy](repair-destinations.md)
 - [Repair time against loss on a double failure](repair-time.md)
 - [Leaving a slow record node](replica-selection.md)
+- [Why a segment takes 240 ms to store](segment-storage-time.md)
 - [Segment transport](segment-transport.md)
 - [A converged machine in one process](shared-process.md)
 - [One tick for a process's reads and timers](shared-tick.md)
@@ -107,7 +114,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 
 - [Alerts beside bulk traffic](alert-delivery.md)
 - [Cells and a hub](cells-and-hub.md)
+- [Checking cells and a hub under faults](cells-benchmark.md)
 - [Events on many gateways and consoles](event-fan-out.md)
+- [What the event group's members spent their CPU on](event-group-load.md)
 - [One group stores all events](event-group.md)
 - [Exact event filters, and the site of a recording](event-labels.md)
 - [Storing and delivering alerts](event-log.md)
@@ -121,6 +130,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Sessions, links and the audit log](access-control.md)
 - [Clients and saturated gateways](client-spreading.md)
 - [Acting on the right alert](console-alerts.md)
+- [The console's directory of cameras](console-directory.md)
 - [The console's player](console-player.md)
 - [Console](console.md)
 - [Evidence format](evidence.md)
@@ -133,6 +143,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Playback bugs that stay open](open-event-and-playback-bugs.md)
 - [Revoking join tokens and certificates](revocation.md)
 - [Exports with a length, an index and ranges](seekable-exports.md)
+- [Single sign-on](single-sign-on.md)
 
 ## Tests
 
@@ -146,3 +157,13 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Allowances that were added after failures](test-allowances.md)
 - [Tests that hold on a slow host](test-reliability.md)
 - [`silent_hole` for video that the checker could not observe](unobserved-video.md)
+
+## Other
+
+- [Availability beyond the retention, and escalation without an owner](availability-and-escalation.md)
+- [Huge pages for the heap](huge-pages.md)
+- [Steering cameras](ptz.md)
+- [Filling gaps from SD cards](sd-cards.md)
+- [The search index](search-index.md)
+- [What gateways and the event group carry of the whole cluster](whole-cluster-state.md)
+- [A planned move without a fence](yield.md)
