@@ -34,7 +34,9 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Joins are proved or listed](joins.md)
 - [Adding cameras by ONVIF](onvif.md)
 - [Owner changes without loss](owner-changes.md)
+- [Steering cameras](ptz.md)
 - [The RTSP receive loop](rtsp-receive-loop.md)
+- [Filling gaps from SD cards](sd-cards.md)
 - [Segment length](segment-length.md)
 - [Lag on a slow capture machine](segment-phases.md)
 - [A recorder as a shared stage](shared-devices.md)
@@ -65,6 +67,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [TLS on each hop, or encrypting once](encrypt-once.md)
 - [Long epoch histories](epoch-history.md)
 - [Writing to few hard disks at a time](hard-disks.md)
+- [Huge pages for the heap](huge-pages.md)
 - [Readers on hard disks](noisy-readers.md)
 - [Parity in the product](parity-integration.md)
 - [Parity in place of the second copy](parity.md)
@@ -85,6 +88,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The record node's index](storage-index.md)
 - [Fences, seals and restarted record nodes](takeover.md)
 - [Wakeups on the recording path](wakeups.md)
+- [A planned move without a fence](yield.md)
 
 ## Control
 
@@ -103,6 +107,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Partial partitions](partial-partitions.md)
 - [A planner that settles](planner-settling.md)
 - [One planner](planner.md)
+- [What gateways and the event group carry of the whole cluster](whole-cluster-state.md)
 - [Two rooms and a witness](witness.md)
 
 ## Queues
@@ -128,6 +133,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Gateway, console and access
 
 - [Sessions, links and the audit log](access-control.md)
+- [Availability beyond the retention, and escalation without an owner](availability-and-escalation.md)
 - [Clients and saturated gateways](client-spreading.md)
 - [Acting on the right alert](console-alerts.md)
 - [The console's directory of cameras](console-directory.md)
@@ -142,6 +148,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [MP4 export](mp4-export.md)
 - [Playback bugs that stay open](open-event-and-playback-bugs.md)
 - [Revoking join tokens and certificates](revocation.md)
+- [The search index](search-index.md)
 - [Exports with a length, an index and ranges](seekable-exports.md)
 - [Single sign-on](single-sign-on.md)
 
@@ -157,13 +164,3 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Allowances that were added after failures](test-allowances.md)
 - [Tests that hold on a slow host](test-reliability.md)
 - [`silent_hole` for video that the checker could not observe](unobserved-video.md)
-
-## Other
-
-- [Availability beyond the retention, and escalation without an owner](availability-and-escalation.md)
-- [Huge pages for the heap](huge-pages.md)
-- [Steering cameras](ptz.md)
-- [Filling gaps from SD cards](sd-cards.md)
-- [The search index](search-index.md)
-- [What gateways and the event group carry of the whole cluster](whole-cluster-state.md)
-- [A planned move without a fence](yield.md)
