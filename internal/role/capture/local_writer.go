@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
@@ -51,8 +52,10 @@ func (l *localWriter) findActiveNode() (name string, found bool) {
 
 // getStorageWait returns how long the oldest finished segment has waited for this node's writer.
 func (l *localWriter) getStorageWait(now clock.Time) time.Duration {
-	if oldest := l.backlog.findSegment(0, hasState(statePending, stateWriting)); oldest != nil {
-		return now.Sub(oldest.finishedAt)
+	l.backlog.mutex.Lock() // The encoder calls this while correctTimes may change finishedAt.
+	defer l.backlog.mutex.Unlock()
+	if index := slices.IndexFunc(l.backlog.segments, hasState(statePending, stateWriting)); index >= 0 {
+		return now.Sub(l.backlog.segments[index].finishedAt)
 	}
 	return 0
 }
