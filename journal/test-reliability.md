@@ -150,3 +150,9 @@ Two loosened checks were restored:
   whose writer did not yield. The test now runs both bursts, and bounds the number of accepted segments instead of naming the last.
 
 **Lesson.** One green run of a property says little. A failure rate of 1 in 800 cases fails one CI run in eight.
+
+## A frame step of 28 or 52 ms
+
+The browser test of stepping required 40 ± 10 ms for each step, and once saw a deviation of 12. The recorder may shorten an interval by up to half when it corrects its estimate of the capture times, so
+the tolerance asserted more than the product promises. I take that for the cause; the failure did not print the step's sign, and did not recur. The test now compares every step, within 2 ms, with the intervals
+that ffprobe reads from the export, and requires the backward steps to retrace the forward ones.

@@ -1,9 +1,10 @@
+import { execFileSync } from 'node:child_process';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import type { Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Camera } from '../src/api/types';
-import { SECOND } from '../src/lib/time';
+import { encodeTime, SECOND } from '../src/lib/time';
 import { buildCameraLink } from '../src/state/router';
 import { goToFragment, openPage, readPictureTimes, stepFrame } from './browser';
 import { findFreeAddress, TestCluster } from './cluster';
@@ -83,21 +84,57 @@ const measureGrayShare = (page: Page) =>
       return bytes.filter((_, offset) => offset % 4 === 0 && isGray(offset)).length / (bytes.length / 4);
     });
 
+/**
+ * Returns the intervals between the stored frames, in ms. They differ from the encoder's wherever the recorder has
+ * corrected its estimate of the capture times.
+ */
+async function readStoredIntervals(id: string, start: number, end: number): Promise<number[]> {
+  const { api_url, admin_token } = cluster.readClusterFile();
+  const url = `${api_url}/api/v1/cameras/${id}/video.mp4?start=${encodeTime(start)}&end=${encodeTime(end)}`;
+  const response = await fetch(url, { headers: { Authorization: `Bearer ${admin_token}` } });
+  expect(response.status).toBe(200);
+  const path = join(cluster.directory, `${id}.mp4`);
+  writeFileSync(path, await response.bytes());
+  const output = execFileSync('ffprobe', [
+    ...'-v error -show_entries packet=pts_time -of default=nw=1:nk=1'.split(' '),
+    path,
+  ]);
+  const times = output
+    .toString()
+    .trim()
+    .split('\n')
+    .map((text) => Number(text) * SECOND)
+    .sort((first, second) => first - second);
+  return times.slice(1).map((time, index) => time - (times[index] ?? NaN));
+}
+
 test.each(['leading-frames', 'intra-refresh'])(
   'a step through %s is one complete frame, also between media segments',
   async (id) => {
     const [frameDuration, stepCount] = [40, 110];
-    const page = await openPausedPlayer(id, Date.now() + 4 * SECOND, 8 * SECOND);
+    const start = Date.now() + 4 * SECOND;
+    const page = await openPausedPlayer(id, start, 8 * SECOND);
     await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
-    for (const [key, direction] of [
-      ['.', 1],
-      [',', -1],
-    ] as const) {
+    const takeSteps = async (key: string) => {
+      const steps: number[] = [];
       for (let index = 0; index < stepCount; index++) {
-        expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
+        steps.push(await stepFrame(page, key));
         expect(await measureGrayShare(page)).toBe(0);
       }
-    }
+      return steps;
+    };
+    const isEqualAt = (intervals: number[], offset: number) =>
+      forward.every((step, index) => Math.abs(step - (intervals[offset + index] ?? NaN)) < 2);
+    const forward = await takeSteps('.');
+    const backward = (await takeSteps(',')).map((step) => -step).reverse();
+    const stored = await readStoredIntervals(id, start - SECOND, start + 7 * SECOND);
+    const description = JSON.stringify({ forward, backward, stored });
+    expect(
+      stored.some((_, offset) => isEqualAt(stored, offset)),
+      description,
+    ).toBe(true);
+    expect(isEqualAt(backward, 0), description).toBe(true);
+    expect(Math.max(...forward), 'no frame is missing').toBeLessThan(1.5 * frameDuration);
   },
 );
 
