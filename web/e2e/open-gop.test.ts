@@ -95,14 +95,16 @@ async function readStoredIntervals(id: string, start: number, end: number): Prom
   expect(response.status).toBe(200);
   const path = join(cluster.directory, `${id}.mp4`);
   writeFileSync(path, await response.bytes());
-  const output = execFileSync('ffprobe', [
-    ...'-v error -show_entries packet=pts_time -of default=nw=1:nk=1'.split(' '),
-    path,
-  ]);
-  const times = output
-    .toString()
-    .trim()
-    .split('\n')
+  const readPackets = (field: string) => {
+    const flags = `-v error -show_data_hash md5 -show_entries packet=${field} -of default=nw=1:nk=1`;
+    return execFileSync('ffprobe', [...flags.split(' '), path])
+      .toString()
+      .trim()
+      .split('\n');
+  };
+  const hashes = readPackets('data_hash');
+  expect(new Set(hashes).size, 'no frame is stored twice').toBe(hashes.length);
+  const times = readPackets('pts_time')
     .map((text) => Number(text) * SECOND)
     .sort((first, second) => first - second);
   return times.slice(1).map((time, index) => time - (times[index] ?? NaN));
@@ -134,6 +136,7 @@ test.each(['leading-frames', 'intra-refresh'])(
       description,
     ).toBe(true);
     expect(isEqualAt(backward, 0), description).toBe(true);
+    expect(Math.min(...forward)).toBeGreaterThanOrEqual(id === 'intra-refresh' ? frameDuration / 2 - 1 : 2);
     expect(Math.max(...forward), 'no frame is missing').toBeLessThan(1.5 * frameDuration);
   },
 );

@@ -42,7 +42,7 @@ func newProviderFixture(t *testing.T) *providerFixture {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch {
 		case f.isDown.Load():
-			writer.WriteHeader(http.StatusBadGateway)
+			http.Error(writer, "echo of the request", http.StatusBadGateway)
 		case request.URL.Path == "/token":
 			writer.Header().Set("Content-Type", "application/json")
 			_ = json.NewEncoder(writer).Encode(providerClaims{"access_token": "unused", "id_token": request.FormValue("code")})
@@ -117,6 +117,9 @@ func TestSingleSignOnFollowsTheGroups(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, response.status)
 	require.Contains(t, response.body, "unlisted")
 	require.Equal(t, http.StatusUnauthorized, f.getSession(cookie).status, "the user has left its groups")
+	response, _ = f.signIn(nil)
+	require.Equal(t, http.StatusOK, response.status, response.body)
+	require.Equal(t, http.StatusUnauthorized, f.getSession(cookie).status, "an ended session stays ended")
 }
 
 func TestSingleSignOnRefusesBadAssertions(t *testing.T) {
@@ -172,6 +175,7 @@ func TestPasswordsAndSessionsWorkWhileTheProviderIsDown(t *testing.T) {
 	f.isDown.Store(true)
 	response, _ := f.signIn(nil)
 	require.Equal(t, http.StatusFailedDependency, response.status, response.body)
+	require.NotContains(t, response.body, "echo")
 	require.Equal(t, http.StatusOK, f.send("", http.MethodPost, "/session", `{"username":"local","password":"correct horse"}`).status)
 	require.Equal(t, http.StatusOK, f.getSession(cookie).status)
 	require.NoError(t, f.client.DeleteUser(t.Context(), "mei"))

@@ -59,11 +59,14 @@ func (s *Service) storeProviderUser(ctx context.Context, name string, asserted P
 		user = User{Name: name, ID: rand.Text(), PasswordID: rand.Text(), CreatedAt: s.now(), Provider: &ProviderAccount{}}
 		err = s.checkCount(userKind, MaxUserCount)
 	}
-	if err == nil && !slices.Equal(groups, user.Provider.Groups) { // The loss of the last group ends the other sessions too.
+	if err == nil && !slices.Equal(groups, user.Provider.Groups) {
+		if len(groups) == 0 {
+			user.PasswordID = rand.Text() // ends the user's other sessions
+		}
 		user.Provider = &ProviderAccount{Subject: asserted.Subject, Groups: groups}
 		err = storeDocument(ctx, s.documents, userKind, name, user, revision)
 	}
-	if len(groups) == 0 {
+	if err == nil && len(groups) == 0 {
 		return User{}, fmt.Errorf("%w: no group of %q has a role: ask an admin to run `faircam group set` for one of %.100q",
 			ErrProviderUserRefused, name, asserted.Groups[:min(len(asserted.Groups), 10)])
 	}

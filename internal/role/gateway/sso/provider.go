@@ -152,10 +152,15 @@ func (p *Provider) RedeemCode(ctx context.Context, code, codeVerifier, redirectU
 	}
 	ctx = oidc.ClientContext(ctx, p.client)
 	token, err := p.buildClient(discovered, redirectURI).Exchange(ctx, code, oauth2.VerifierOption(codeVerifier))
-	if refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); isRefusal && refusal.ErrorCode != "" {
-		return Identity{}, fmt.Errorf("%w: the provider refused the code with %.100q (%.200s): sign in again, or check "+
-			"--oidc-client-id and --oidc-client-secret-file", ErrRejected, refusal.ErrorCode, refusal.ErrorDescription)
-	} else if err != nil {
+	// The body of a refusal can repeat the request, which has the client secret.
+	switch refusal, isRefusal := errors.AsType[*oauth2.RetrieveError](err); {
+	case isRefusal && refusal.ErrorCode != "":
+		return Identity{}, fmt.Errorf("%w: the provider refused the code with %.40q: sign in again, or check "+
+			"--oidc-client-id and --oidc-client-secret-file", ErrRejected, refusal.ErrorCode)
+	case isRefusal:
+		return Identity{}, fmt.Errorf("%w: sign in with a password, or retry: its token_endpoint has status %d", ErrUnavailable,
+			refusal.Response.StatusCode)
+	case err != nil:
 		return Identity{}, fmt.Errorf("%w: sign in with a password, or retry: %.300s", ErrUnavailable, err.Error())
 	}
 	encoded, _ := token.Extra("id_token").(string)
