@@ -90,3 +90,8 @@ The rest is the substreams' first requests, which are sent before anything shows
 
 Go's dialer tries the addresses of one family in turn, so a dead first one took half of the 60 s. They now start 150 ms apart. The last answer is also tried when DNS fails or is silent for 250 ms, but not after
 NXDOMAIN, since the address may then be another device's. Setting up audio always would cost bandwidth and sessions on every camera, so the choice of tracks alternates only while sessions get no video packet.
+
+## The planner
+
+A session report used to guess that a refusal "may be" a session limit, from whether the camera had a standby or a substream. It now states what the node saw: the camera accepted the connection and refused the session.
+That is no evidence against the node, whatever the reason. Cameras that refuse only their owner's address then leave it by their own trials, in 2.8 s for 14 simulated cameras where an evacuation takes 1.8 s, and without `capture_isolated`.

@@ -92,9 +92,8 @@ type SessionReport struct {
 	IsSilent bool `cbor:"7,keyasint,omitempty"`
 	// IsBackpressured is true if the node has recently stopped reading the camera because it could not store its video.
 	IsBackpressured bool `cbor:"8,keyasint,omitempty"`
-	// MayBeAtSessionLimit is true if the camera itself refuses the session, and the standby or this node's substream may
-	// have the last one that it allows.
-	MayBeAtSessionLimit bool `cbor:"9,keyasint,omitempty"`
+	// IsRefusedByCamera is IsRefused after the camera has accepted the connection, which shows that the node reaches it.
+	IsRefusedByCamera bool `cbor:"9,keyasint,omitempty"`
 	// WaitsForUplink is true if StorageWait is late because the node's uplink is full.
 	WaitsForUplink bool `cbor:"10,keyasint,omitempty"`
 }

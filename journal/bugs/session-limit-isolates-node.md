@@ -13,4 +13,4 @@ owner, and still excuses the peers, so no node fails that did not before. It sti
 
 **Runs.** With one and with two sessions, admission and two reboots raised no `capture_isolated`.
 
-**Tests:** `TestOwnerIsNotImpairedByCamerasWhoseOnlySessionTheStandbyHas` and `TestOnlyARefusalThatAnotherSessionExplainsIsReportedAsASessionLimit`.
+**Tests:** `TestOwnerIsNotImpairedByCamerasWhoseOnlySessionTheStandbyHas` and `TestReportDistinguishesARefusedSessionFromARefusedConnection`; [the report no longer guesses the reason](../shared-devices.md#the-planner).

@@ -281,23 +281,13 @@ func TestStandbyLeavesTheLastSessionToTheMainStream(t *testing.T) {
 	require.False(t, p.ranks.shouldPostponeSubstream())
 }
 
-func TestOnlyARefusalThatAnotherSessionExplainsIsReportedAsASessionLimit(t *testing.T) {
-	for name, test := range map[string]struct {
-		standby, subURL              string
-		substreamError               error
-		hasReachedCamera, isExpected bool
-	}{
-		"standby":              {standby: "standby", hasReachedCamera: true, isExpected: true},
-		"own substream":        {subURL: "rtsp://camera/sub", hasReachedCamera: true, isExpected: true},
-		"both streams refused": {subURL: "rtsp://camera/sub", substreamError: io.EOF, hasReachedCamera: true},
-		"no other session":     {hasReachedCamera: true},
-		"connection refused":   {standby: "standby"},
-	} {
-		p := newIdlePipeline(nodetest.NewEnv(t, "owner", cluster.RoleCapture),
-			cluster.Camera{Owner: "owner", Standby: test.standby, Spec: cluster.CameraSpec{SubURL: test.subURL}})
-		p.sub.reception.setError(test.substreamError)
-		p.reception.state.update(func(state *receptionState) { state.isRefused, state.hasReachedCamera = true, test.hasReachedCamera })
-		require.Equal(t, test.isExpected, p.getSessionReport(p.env.Clock.Now()).MayBeAtSessionLimit, name)
+func TestReportDistinguishesARefusedSessionFromARefusedConnection(t *testing.T) {
+	for _, hasReachedCamera := range []bool{false, true} {
+		p := newIdlePipeline(nodetest.NewEnv(t, "owner", cluster.RoleCapture), cluster.Camera{Owner: "owner"})
+		p.reception.state.update(func(state *receptionState) { state.isRefused, state.hasReachedCamera = true, hasReachedCamera })
+		report := p.getSessionReport(p.env.Clock.Now())
+		require.True(t, report.IsRefused)
+		require.Equal(t, hasReachedCamera, report.IsRefusedByCamera)
 	}
 }
 

@@ -38,9 +38,7 @@ func (p *pipeline) getSessionReport(now clock.Time) cluster.SessionReport {
 		IsConnected: progress.IsConnected,
 	}
 	session.IsRefused = received.isRefused && !session.IsConnected
-	camera := p.assignment.getCamera()
-	session.MayBeAtSessionLimit = p.reception.lacksSession() &&
-		(camera.Standby != "" || camera.Spec.SubURL != "" && p.sub.reception.getFailure() == nil)
+	session.IsRefusedByCamera = p.reception.lacksSession()
 	session.IsSilent = p.observer.gaps.getState().Cause == cluster.CauseCameraStalled ||
 		session.IsConnected && !progress.HasFrames()
 	if p.ranks.isMainStreamYielded(session) {

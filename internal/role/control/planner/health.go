@@ -53,7 +53,7 @@ type nodeHealth struct {
 	lateCameras []*camera // among those that it owns
 	// maxWait is the longest StorageWait among those, and maxSettledWait omits the ones that have just moved.
 	maxWait, maxSettledWait time.Duration
-	// lateShare excuses the node's peers. ownLateShare accuses the node, so it omits the cameras at their session limit.
+	// lateShare excuses the node's peers. ownLateShare accuses the node, so it omits the cameras that refuse it themselves.
 	lateShare, ownLateShare float64
 	// holdsVideo is true while the node is late in storing the video of a camera that it no longer owns.
 	holdsVideo bool
@@ -375,7 +375,7 @@ func (s *State) findLateCameras() {
 			if !c.isAtFault || s.isStorageLate(c, session) {
 				lateBitrate += c.getBitrate()
 			}
-			if !c.isAtFault && !session.MayBeAtSessionLimit || s.isStorageLate(c, session) {
+			if !c.isAtFault && !session.IsRefusedByCamera || s.isStorageLate(c, session) {
 				ownLateBitrate += c.getBitrate()
 			}
 		}

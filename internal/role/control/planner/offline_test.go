@@ -80,6 +80,21 @@ func TestOwnerIsNotImpairedByCamerasWhoseOnlySessionTheStandbyHas(t *testing.T) 
 	}
 }
 
+func TestCamerasThatRefuseOnlyTheirOwnerMoveToOtherNodes(t *testing.T) {
+	const duration = 40
+	s := newSimulation(layout{nodeCount: 3, cameraCount: 48, slotCount: 2, cores: 5, linkMbps: 1500}, 1, duration, 0, false)
+	s.runUntil(faultTime)
+	owner := s.nodes[0]
+	owner.isRejected, owner.isRejectedByCameras = true, true
+	for _, session := range owner.sessions {
+		session.disconnect(s.now)
+	}
+	s.runUntil(duration)
+	for _, c := range s.cameras {
+		s.assertTimelyVideo(t, c, faultTime+4)
+	}
+}
+
 func TestOfflineCamerasKeepNoNeighborAtAnOwnerThatCannotReachIt(t *testing.T) {
 	const duration = 60
 	small := layout{nodeCount: 3, cameraCount: 48, slotCount: 2, cores: 5, linkMbps: 1500}

@@ -87,6 +87,7 @@ type simulatedNode struct {
 	// The node cannot reach the sites below cutSiteCount, nor store the cameras of those below blockedSiteCount.
 	cutSiteCount, blockedSiteCount int
 	isRejected                     bool // by a firewall that refuses its connections to the cameras
+	isRejectedByCameras            bool // with isRejected: the cameras accept its connections and close them
 
 	sessions    []*simulatedSession
 	queue       []*simulatedSegment
@@ -504,7 +505,7 @@ func (s *simulation) buildReport(n *simulatedNode) cluster.NodeReport {
 		}
 		entry := cluster.SessionReport{
 			Camera: session.camera.stored.ID, IsConnected: session.isConnected, IsRefused: session.isRefused,
-			MayBeAtSessionLimit: session.isRefused && !n.isRejected && session.camera.stored.Standby != "",
+			IsRefusedByCamera: session.isRefused && (!n.isRejected || n.isRejectedByCameras),
 		}
 		if !session.isReleased {
 			entry.ReceiveDelay = toDuration(max(s.now-session.receivedUntil, 0))
