@@ -29,6 +29,8 @@ type ownerAssigner struct {
 	nodesets *nodesetPolicy
 	members  *nodeService
 	epochs   *epochService
+
+	lateNodes map[string]lateNodeLog
 }
 
 func newPlannerState(loaded *state) *planner.State {
@@ -57,6 +59,7 @@ func (o *ownerAssigner) runPlanner() {
 			reports[name] = report
 		}
 	}
+	o.logLateNodes(reports)
 	changes, plannedAt := planner.Plan(o.planner, reports, now), o.clock.Now()
 	o.monitor.updateMedianLateShare()
 	o.monitor.updateDeviceTotals()
@@ -68,11 +71,12 @@ func (o *ownerAssigner) runPlanner() {
 		from   string
 		reason cluster.MoveReason
 	}
-	moveCounts := map[moveKey]int{}
+	moveCounts, trialCounts := map[moveKey]int{}, map[string]int{}
 	for _, change := range changes {
 		camera := *o.store.cameras[change.Camera]
 		if change.Candidate != "" && change.Candidate != camera.Candidate {
 			o.metrics.trials.Inc()
+			trialCounts[change.Owner]++
 		}
 		if move := change.Move; move != nil {
 			camera.LastMove = *move
@@ -87,6 +91,9 @@ func (o *ownerAssigner) runPlanner() {
 			o.isFailoverOfSilentNode(move, plannedAt, now.Sub(reports[move.From].ReceivedAt))) {
 			o.prepareEpoch(camera.ID, camera.Owner, reports[camera.Owner].EpochToken)
 		}
+	}
+	for owner, count := range trialCounts {
+		o.logger.Info("starting trials", "from", owner, "camera_count", count, "silence_ms", reports[owner].Silence.Milliseconds())
 	}
 	for key, count := range moveCounts {
 		o.metrics.cameraMoves.WithLabelValues(string(key.reason)).Add(float64(count))
