@@ -207,6 +207,7 @@ func (c *Command) runRemoteCells(ctx context.Context, plan *scenario.Plan, hub *
 	if err != nil {
 		return err
 	}
+	c.logger.Info("cells started, waiting for the coordinator", "cell_count", len(cells))
 	var message startMessage
 	if err := c.callCoordinator(ctx, plan, http.MethodGet, "start", nil, &message); err != nil {
 		return err
