@@ -22,6 +22,9 @@ the three places that count control snapshots use `ListSnapshotHolders`, which i
 A registered record node cannot become a witness before it is decommissioned, because its video would drop out of the accounts. Below cluster version 3 a witness
 is refused, since an older leader would drop the field.
 
+A working witness is decommissioned only with `--force`, unless the control quorum survives any domain without its machine. Status named the risk, but only after the removal. Other control nodes are not guarded so:
+shrinking a cluster in three racks is an ordinary, released operation.
+
 **Measured,** once each: `up --racks 2 --witness --gateway 2 --simulate 8` on one loaded host, without link delay. Every process of the domain got the signal, and the
 domain returned before the next row.
 

@@ -55,7 +55,7 @@ func (c *UndrainCommand) Run(ctx context.Context, s *Session) error {
 // DecommissionCommand is `faircam decommission`.
 type DecommissionCommand struct {
 	NodeTransition
-	Force bool `help:"Proceed although the other nodes lack the capacity for the admitted cameras. They may then evict unexpired video."`
+	Force bool `help:"Proceed although the other nodes need this witness, or lack the capacity for the admitted cameras and may evict unexpired video."`
 }
 
 // Run waits until the nodes' data has two copies elsewhere.

@@ -35,7 +35,7 @@ func (c *Client) DecommissionNode(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "decommission"), nil, nil, nil)
 }
 
-// ForceDecommissionNode is DecommissionNode even if the other nodes lack the capacity for the admitted cameras.
+// ForceDecommissionNode is DecommissionNode even if the other nodes lack the capacity for the admitted cameras, or need it as their witness.
 func (c *Client) ForceDecommissionNode(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodPost, BuildPath("nodes", name, "decommission"), url.Values{"force": {"true"}}, nil, nil)
 }

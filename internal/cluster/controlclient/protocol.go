@@ -170,7 +170,7 @@ type NodesetRequest struct {
 type NodeStateRequest struct {
 	Node  string            `cbor:"Node"`
 	State cluster.NodeState `cbor:"State"`
-	// IsForced decommissions the node although the others lack the capacity for the admitted cameras.
+	// IsForced decommissions the node although the others lack the capacity for the admitted cameras, or need it as their witness.
 	IsForced bool `cbor:"IsForced,omitempty"`
 	// RequiresAlive refuses a request that would declare the node dead.
 	RequiresAlive bool `cbor:"RequiresAlive,omitempty"`

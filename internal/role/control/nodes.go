@@ -69,8 +69,8 @@ func (n *nodeService) setNodeState(request *controlclient.NodeStateRequest) *con
 	case request.State == cluster.NodeDraining && !isLeaving(node):
 	case request.State == cluster.NodeDecommissioning,
 		request.State == cluster.NodeRemoved && (node.DownSince != 0 || isLeaving(node)):
-		err = cmp.Or(n.checkRemainingMachines(node), n.space.checkRemainingCapacity(node, request.IsForced),
-			n.space.checkRemainingDiskSpace(node, request.IsForced))
+		err = cmp.Or(n.checkRemainingMachines(node), n.checkRemainingWitness(node, request.IsForced),
+			n.space.checkRemainingCapacity(node, request.IsForced), n.space.checkRemainingDiskSpace(node, request.IsForced))
 	default:
 		err = controlclient.ErrConflict.WithMessage("node %q is %s and cannot become %s", node.Name, node.State,
 			request.State)

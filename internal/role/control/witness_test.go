@@ -42,3 +42,32 @@ func TestWitnessIsRefusedWithVideoOrBeforeVersion3(t *testing.T) {
 		require.ErrorContains(t, registerWitness("witness-1"), "needs cluster version 3")
 	})
 }
+
+func TestWitnessThatTwoRoomsNeedIsDecommissionedOnlyByForce(t *testing.T) {
+	runHarness(t, 0, 3, 0, func(t *testing.T, h *harness) {
+		startMachine := func(machine, domain string) {
+			for _, role := range []cluster.Role{cluster.RoleControl, cluster.RoleRecord} {
+				node := h.startNode(machine+"-"+string(role), role).Registration
+				node.Machine, node.Domain, node.Capacity.IsWitness = machine, domain, role == cluster.RoleRecord && domain == "elsewhere"
+			}
+			h.advanceTime(time.Second)
+		}
+		decommission := func(name string, isForced bool) *controlclient.Error {
+			return h.members.setNodeState(&controlclient.NodeStateRequest{Node: name, State: cluster.NodeDecommissioning, IsForced: isForced})
+		}
+		startMachine("a", "room-a")
+		startMachine("b", "room-b")
+		startMachine("first", "elsewhere")
+		for _, name := range []string{"first-control", "first-record"} {
+			require.ErrorContains(t, decommission(name, false), `witness machine "first", without which the loss of failure domain "room-`)
+		}
+		startMachine("second", "elsewhere")
+		for _, role := range []string{"control", "record"} {
+			require.Nil(t, decommission("first-"+role, false), "the second witness replaces it")
+		}
+		for _, role := range []string{"control", "record"} {
+			require.ErrorContains(t, decommission("second-"+role, false), "--force")
+			require.Nil(t, decommission("second-"+role, true))
+		}
+	})
+}

@@ -13,7 +13,7 @@ type nodeInput struct {
 
 type decommissionInput struct {
 	Name    string `path:"name" maxLength:"256" doc:"Node name."`
-	Force   bool   `query:"force" doc:"Proceed although the other nodes lack the capacity for the admitted cameras."`
+	Force   bool   `query:"force" doc:"Proceed although the other nodes lack the capacity for the admitted cameras, or need this witness."`
 	IfAlive bool   `query:"if_alive" doc:"Answer 409 instead of declaring a node dead that is down."`
 }
 
