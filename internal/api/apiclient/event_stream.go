@@ -66,6 +66,8 @@ type eventStream struct {
 
 type streamConnection struct {
 	gatewayIndex int64
+	// replyDelay is how long the response may take before a further connection is opened.
+	replyDelay   time.Duration
 	cancel       context.CancelCauseFunc
 	hasDelivered bool
 }
@@ -138,7 +140,10 @@ func (s *eventStream) openConnection(ctx context.Context, delay time.Duration) {
 		s.nextIndex = (s.nextIndex + 1) % gatewayCount
 	}
 	connectionContext, cancel := context.WithCancelCause(ctx)
-	connection, options := &streamConnection{gatewayIndex: s.nextIndex, cancel: cancel}, s.options
+	connection, options := &streamConnection{gatewayIndex: s.nextIndex, replyDelay: secondConnectionDelay, cancel: cancel}, s.options
+	if len(s.open) > 0 { // Another gateway is already silent, and this one may have failed with it.
+		connection.replyDelay = api.KeepaliveInterval
+	}
 	s.open[connection], s.nextIndex = struct{}{}, (s.nextIndex+1)%gatewayCount
 	send := func(message streamMessage) error {
 		message.source = connection
@@ -159,7 +164,7 @@ func (s *eventStream) openConnection(ctx context.Context, delay time.Duration) {
 func (c *Client) readConnection(ctx context.Context, connection *streamConnection, options EventOptions,
 	send func(streamMessage) error) error {
 	reader := &timedReader{idleTimeout: options.IdleTimeout}
-	reader.silenceTimer = time.AfterFunc(secondConnectionDelay, func() { _ = send(streamMessage{isSilent: true}) })
+	reader.silenceTimer = time.AfterFunc(connection.replyDelay, func() { _ = send(streamMessage{isSilent: true}) })
 	reader.idleTimer = time.AfterFunc(options.IdleTimeout, func() {
 		connection.cancel(fmt.Errorf("gateway %s sent nothing for %s", c.urls[connection.gatewayIndex], options.IdleTimeout))
 	})

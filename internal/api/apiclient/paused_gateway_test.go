@@ -68,3 +68,26 @@ func TestSlowCallKeepsItsGatewayWhichIsProbedOnce(t *testing.T) {
 	requests, _ := postThroughGateways(t, 0, defaultResponseTimeout-time.Second)
 	require.Equal(t, []string{"OPTIONS first", "POST first", "POST first"}, requests)
 }
+
+func TestStreamPassesTwoPausedGatewaysWithinASecond(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		client, err := New(Options{
+			URLs: []string{"http://paused-0", "http://paused-1", "http://working"},
+			DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
+				local, remote := net.Pipe()
+				go func() {
+					if _, err := http.ReadRequest(bufio.NewReader(remote)); err == nil && address == "working:80" {
+						_, _ = io.WriteString(remote, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\nevent: alert\ndata: {}\n\n")
+					}
+					_, _ = io.Copy(io.Discard, remote)
+				}()
+				return local, nil
+			},
+		})
+		require.NoError(t, err)
+		defer client.Close()
+		start := time.Now()
+		require.ErrorIs(t, client.StreamEvents(t.Context(), EventOptions{}, func(Event) error { return io.EOF }), io.EOF)
+		require.Less(t, time.Since(start), time.Second)
+	})
+}

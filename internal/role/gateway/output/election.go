@@ -60,22 +60,10 @@ func (s *Service) reportProgress(context.Context, rpc.Empty) (peerReport, error)
 // stops, or else the later name.
 func (s *Service) shouldDeliver(ctx context.Context) bool {
 	name, isDelivering := s.options.Name, s.isDelivering.Load()
-	var peers []cluster.Node
-	for _, peer := range s.control.ListNodes(cluster.RoleGateway) {
-		switch {
-		case peer.Name == name, peer.State == cluster.NodeRemoved, s.isIgnored(peer):
-		case peer.Name != s.followedName:
-			peers = append(peers, peer)
-		case s.pollPeer(ctx, peer).IsDelivering:
-			return false
-		}
-	}
-	var group sync.WaitGroup
-	reports := make([]peerReport, len(peers))
-	for index, peer := range peers {
-		group.Go(func() { reports[index] = s.pollPeer(ctx, peer) })
-	}
-	group.Wait()
+	peers := slices.DeleteFunc(slices.Clone(s.control.ListNodes(cluster.RoleGateway)), func(peer cluster.Node) bool {
+		return peer.Name == name || peer.State == cluster.NodeRemoved || s.isIgnored(peer)
+	})
+	reports := pollPeers(peers, s.followedName, func(peer cluster.Node) peerReport { return s.pollPeer(ctx, peer) })
 	s.followedName = ""
 	isFirst := true
 	for index, report := range reports {
@@ -86,6 +74,35 @@ func (s *Service) shouldDeliver(ctx context.Context) bool {
 		isFirst = isFirst && (!report.HasOutputs || peers[index].Name > name)
 	}
 	return isDelivering || isFirst
+}
+
+// pollPeers returns a report for each of peers. It asks only followedName if that one says within pollInterval that it
+// delivers. Otherwise it asks all, so the timeouts of gateways that have failed together overlap.
+func pollPeers(peers []cluster.Node, followedName string, poll func(cluster.Node) peerReport) []peerReport {
+	var group sync.WaitGroup
+	defer group.Wait()
+	reports := make([]peerReport, len(peers))
+	followedIndex := slices.IndexFunc(peers, func(peer cluster.Node) bool { return peer.Name == followedName })
+	if followedIndex >= 0 {
+		replied := make(chan bool, 1)
+		group.Go(func() {
+			reports[followedIndex] = poll(peers[followedIndex])
+			replied <- reports[followedIndex].IsDelivering
+		})
+		select {
+		case isDelivering := <-replied:
+			if isDelivering {
+				return reports
+			}
+		case <-time.After(pollInterval):
+		}
+	}
+	for index, peer := range peers {
+		if index != followedIndex {
+			group.Go(func() { reports[index] = poll(peer) })
+		}
+	}
+	return reports
 }
 
 // mayHaveSuccessor reports whether this gateway reaches neither control nor the alerts, in a cluster that has another.
