@@ -14,3 +14,17 @@ In the small run, a member's lists fell from 0.40 to 0.08 s of CPU in 15 s. The 
 - **A rack's takeovers waited 2 s for each seal.** The leader's host had 55 to 67% of its time stolen then. Half of the writer's time for requests went to the repair targets that
   hundreds of record nodes asked for. They now share one answer for 0.5 s.
 - **`node_down` took 10 s to reach clients,** because gateways learned it from a poll whose interval grows with the cluster. They now take it from their views.
+
+## The polls for silent publishers
+
+**Lists were not the whole cause.** The 229 alerts that the checker could not list begin where that run stopped all control nodes. While control is down, every gateway asks the event group five times a second for the
+events of publishers that it may not know. A member then found all 620 sources with a seek each, and opened an iterator for each. `BenchmarkEmptyBackfill` gives the CPU time of one poll, for the client and all members together, on a loaded host:
+
+| a poll that finds nothing | before | now |
+| --- | --- | --- |
+| A silent rack of 37 | 5.3 ms | 2.4 ms |
+| The same without control | 26.8 ms | 4.5 ms |
+
+With 30 gateways, that was 0.8 cores of a one-core member. A handler also ignored that its caller had left, so a member that was behind built every abandoned page. I take that for the 1,150 MiB, but have no heap profile of it.
+
+A member now keeps each source's newest position in memory, a replay asks a quorum as a list does, and at most 16 reads run at once. One that waits is dropped with its call.

@@ -188,7 +188,7 @@ func readQuorum[Request any](ctx context.Context, c *Client, method rpc.Method[R
 	var responses []ReadResponse
 	err := c.repeatWhileTransient(ctx, func(group cluster.EventGroup) error {
 		request := buildRequest(&group)
-		spares := c.chooseSpareMembers(&group, string(method) == string(ListMethod))
+		spares := c.chooseSpareMembers(&group, string(method) != string(GetMethod))
 		return c.callMembers(ctx, group.ListMembers(), group.IsRead, func(address string) error {
 			if err := spares.waitUntilNeeded(ctx, address); err != nil {
 				return err

@@ -105,6 +105,14 @@ type ReplayRequest struct {
 	LastSource   string     `cbor:"LastSource"`
 }
 
+// GetRange returns the selected positions of source.
+func (r *ReplayRequest) GetRange(source string) PositionRange {
+	if positions, isListed := r.Sources[source]; isListed {
+		return positions
+	}
+	return r.Others
+}
+
 // ReplaySelection selects the few events of some types and cameras in a replay.
 type ReplaySelection struct {
 	Types        []cluster.EventType `cbor:"Types"`

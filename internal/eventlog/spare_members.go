@@ -10,10 +10,10 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// spareMemberDelay is how long a list waits for the members that it has asked before it asks the others.
+// spareMemberDelay is how long a list or replay waits for the members that it has asked before it asks the others.
 const spareMemberDelay = 50 * time.Millisecond
 
-// spareMembers are those that a read asks only after a failure or spareMemberDelay. The lists of timelines are most of a
+// spareMembers are those that a read asks only after a failure or spareMemberDelay. Lists and replays are most of a
 // member's load, and a quorum answers them.
 type spareMembers struct {
 	addresses []string
@@ -21,12 +21,12 @@ type spareMembers struct {
 	release   func()
 }
 
-// chooseSpareMembers returns none unless isList and the group is full and not changing. Members that are down are spare first.
-func (c *Client) chooseSpareMembers(group *cluster.EventGroup, isList bool) spareMembers {
+// chooseSpareMembers returns none unless isScan and the group is full and not changing. Members that are down are spare first.
+func (c *Client) chooseSpareMembers(group *cluster.EventGroup, isScan bool) spareMembers {
 	spares := spareMembers{needed: make(chan struct{})}
 	spares.release = sync.OnceFunc(func() { close(spares.needed) })
 	members := group.Current.Members
-	if !isList || group.Version == 0 || group.Previous != nil || len(members) != cluster.MaxEventGroupSize {
+	if !isScan || group.Version == 0 || group.Previous != nil || len(members) != cluster.MaxEventGroupSize {
 		return spares
 	}
 	for _, index := range rand.Perm(len(members)) {

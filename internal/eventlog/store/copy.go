@@ -98,7 +98,7 @@ func (s *Store) fetchUnknownRecords(ctx context.Context, client *rpc.Client, add
 	return response.Records, err
 }
 
-func (s *Store) handleListWrites(_ context.Context, request listWritesRequest) (page listWritesResponse, err error) {
+func (s *Store) handleListWrites(ctx context.Context, request listWritesRequest) (page listWritesResponse, err error) {
 	if err := s.checkOpen(); err != nil {
 		return page, err
 	}
@@ -113,7 +113,7 @@ func (s *Store) handleListWrites(_ context.Context, request listWritesRequest) (
 	if request.After.DatabaseID == page.Last.DatabaseID {
 		page.Last = request.After
 	}
-	response, err := readEvents(s, request.GroupVersion, &page, (*reader).listWrites)
+	response, err := readEvents(ctx, s, request.GroupVersion, &page, (*reader).listWrites)
 	page.Restoring = response.Restoring
 	return page, err
 }
@@ -132,8 +132,8 @@ func (r *reader) listWrites(page *listWritesResponse) (eventlog.ReadResponse, er
 	})
 }
 
-func (s *Store) handleFetchWrites(_ context.Context, sequences []clock.Time) (eventlog.ReadResponse, error) {
-	return readEvents(s, math.MaxInt64, sequences[:min(len(sequences), copyPageSize)], (*reader).loadWrites)
+func (s *Store) handleFetchWrites(ctx context.Context, sequences []clock.Time) (eventlog.ReadResponse, error) {
+	return readEvents(ctx, s, math.MaxInt64, sequences[:min(len(sequences), copyPageSize)], (*reader).loadWrites)
 }
 
 func (r *reader) loadWrites(sequences []clock.Time) (response eventlog.ReadResponse, err error) {

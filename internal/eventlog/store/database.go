@@ -48,10 +48,11 @@ type database struct {
 	failure       atomic.Pointer[error]
 	isCorrupt     atomic.Bool
 	// closeMutex is held for reading during each use of pebble.
-	closeMutex  sync.RWMutex
-	isClosed    bool
-	writeMutex  sync.Mutex
-	oldestTimes oldestTimes
+	closeMutex      sync.RWMutex
+	isClosed        bool
+	writeMutex      sync.Mutex
+	oldestTimes     oldestTimes
+	newestPositions newestPositions
 }
 
 // open renames a corrupt database and starts an empty one. On a full disk it can block until there is space.
@@ -160,7 +161,7 @@ func (d *database) runOperation(operation func() error) error {
 func (d *database) read(operation func(*reader) error) error {
 	return d.runOperation(func() error {
 		snapshot := d.pebble.NewSnapshot()
-		r := &reader{source: snapshot, oldestTimes: &d.oldestTimes}
+		r := new(d.newReader(snapshot))
 		return errors.Join(operation(r), r.close(), snapshot.Close())
 	})
 }
@@ -184,7 +185,7 @@ func (d *database) commit(fill func(*transaction) error) error {
 func (d *database) applyBatch(batch *pebble.Batch, fill func(*transaction) error) (err error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
-	t := &transaction{reader: reader{source: batch, oldestTimes: &d.oldestTimes}, batch: batch}
+	t := &transaction{reader: d.newReader(batch), batch: batch}
 	if err := errors.Join(d.getFailure(), fill(t), t.err, t.close()); err != nil {
 		return err
 	}
@@ -221,12 +222,17 @@ var lookupOptions = pebble.IterOptions{UseL6Filters: true}
 
 // reader reads a snapshot or a transaction.
 type reader struct {
-	source      pebble.Reader
-	oldestTimes *oldestTimes
+	source          pebble.Reader
+	oldestTimes     *oldestTimes
+	newestPositions *newestPositions
 	// iterators are reused by seekKey and loadValue. Each table has one, which keeps its current blocks.
 	iterators map[byte]*pebble.Iterator
 	// isOutdated means that the transaction has writes that the iterators do not see.
 	isOutdated bool
+}
+
+func (d *database) newReader(source pebble.Reader) reader {
+	return reader{source: source, oldestTimes: &d.oldestTimes, newestPositions: &d.newestPositions}
 }
 
 func (r *reader) close() (err error) {

@@ -1,7 +1,12 @@
 package store
 
 import (
+	"context"
+	"math"
+
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/faircam/faircam/internal/eventlog"
 )
 
 // GetPebble returns the open database.
@@ -21,4 +26,21 @@ func (s *Store) CountKeys() (map[string]int, error) {
 	})
 	delete(counts, string(metadataTable))
 	return counts, err
+}
+
+// MaxConcurrentReads is the limit of RunRead.
+const MaxConcurrentReads = maxConcurrentReads
+
+// RunRead calls read as a read handler does.
+func (s *Store) RunRead(ctx context.Context, read func()) error {
+	_, err := readEvents(ctx, s, math.MaxInt64, 0, func(*reader, int) (eventlog.ReadResponse, error) {
+		read()
+		return eventlog.ReadResponse{}, nil
+	})
+	return err
+}
+
+// ListReplaySources returns the sources whose keys a replay of request reads.
+func (s *Store) ListReplaySources(request *eventlog.ReplayRequest) []string {
+	return s.database.newestPositions.listSources(request)
 }

@@ -115,3 +115,42 @@ func BenchmarkReplacement(b *testing.B) {
 	b.ReportMetric(alertCount/time.Since(start).Seconds(), "copied/s")
 	b.ReportMetric(float64(c.GetStore("record-0").GetPebble().Metrics().DiskSpaceUsage())/alertCount, "bytes/alert")
 }
+
+// BenchmarkEmptyBackfill measures a poll that finds no event: for a silent rack, and for all publishers, as each gateway
+// sends five times a second while control is down.
+func BenchmarkEmptyBackfill(b *testing.B) {
+	const sourceCount, alertCount = 620, 40_000
+	c := eventlogtest.NewCluster(b, 5)
+	c.WaitForGroup(5)
+	for batch := range alertCount / 500 {
+		records := make([]eventlog.Record, 500)
+		for index := range records {
+			number := batch*500 + index
+			position := clock.FromStd(time.Now())
+			records[index] = eventlog.Record{
+				Event: makeCameraAlert(number, position), Source: fmt.Sprint("capture-", number%sourceCount), Position: position,
+			}
+		}
+		require.NoError(b, c.Client.Write(b.Context(), records))
+	}
+	unread := eventlog.PositionRange{After: clock.FromStd(time.Now()), Through: clock.MaxTime}
+	for name, others := range map[string]eventlog.PositionRange{"rack": {}, "rack_without_control": {After: 1, Through: clock.MaxTime}} {
+		request := eventlog.ReplayRequest{Sources: map[string]eventlog.PositionRange{}, Others: others}
+		for index := range sourceCount {
+			if index < 37 {
+				request.Sources[fmt.Sprint("capture-", index)] = unread
+			} else if others.Through != 0 {
+				request.Sources[fmt.Sprint("capture-", index)] = eventlog.PositionRange{}
+			}
+		}
+		b.Run(name, func(b *testing.B) {
+			startCPU := measure.GetOwnCPUTime()
+			for b.Loop() {
+				require.NoError(b, c.Client.Replay(b.Context(), &request, func(records []eventlog.Record, _ bool) bool {
+					return assert.Empty(b, records)
+				}))
+			}
+			b.ReportMetric((measure.GetOwnCPUTime()-startCPU).Seconds()*1e6/float64(b.N), "cpu-µs/op")
+		})
+	}
+}

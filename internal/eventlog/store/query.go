@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -252,21 +251,13 @@ func makeSnapshotRecord(alert eventlog.Key, snapshot []byte) eventlog.Record {
 
 // replayRecords returns the first replayPageSize records in position order. It decodes only those.
 func (r *reader) replayRecords(request eventlog.ReplayRequest) (response eventlog.ReadResponse, err error) {
-	sources, err := r.listReplaySources(request)
-	if err != nil {
-		return response, err
-	}
 	type entry struct {
 		position  clock.Time
 		recordKey databaseKey
 	}
 	var entries []entry
-	for _, source := range sources {
-		positions, isListed := request.Sources[source]
-		if !isListed {
-			positions = request.Others
-		}
-		pageStart := request.LastPosition
+	for _, source := range r.newestPositions.listSources(&request) {
+		positions, pageStart := request.GetRange(source), request.LastPosition
 		if source > request.LastSource {
 			pageStart--
 		}
@@ -291,7 +282,7 @@ func (r *reader) replayRecords(request eventlog.ReplayRequest) (response eventlo
 		if err != nil {
 			return response, err
 		}
-		// sources is sorted, so a stable sort gives the order of eventlog.ComparePositions.
+		// The sources are sorted, so a stable sort gives the order of eventlog.ComparePositions.
 		slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.position, b.position) })
 		entries = entries[:min(len(entries), replayPageSize+1)]
 	}
@@ -311,20 +302,4 @@ func isSelected(selection *eventlog.ReplaySelection, recordKey []byte) bool {
 	eventType, suffix, _ := bytes.Cut(recordKey[1:], []byte{0})
 	return slices.ContainsFunc(selection.Types, func(selected cluster.EventType) bool { return string(selected) == string(eventType) }) &&
 		strings.HasPrefix(string(suffix[encodedTimeSize:]), selection.CameraPrefix)
-}
-
-// listReplaySources returns the sorted sources that request can select, with one seek for each that it omits.
-func (r *reader) listReplaySources(request eventlog.ReplayRequest) ([]string, error) {
-	if request.Others.After >= request.Others.Through {
-		return slices.Sorted(maps.Keys(request.Sources)), nil
-	}
-	var sources []string
-	for lower, upper := (databaseKey{replayTable}), (databaseKey{replayTable + 1}); ; {
-		key, err := r.seekKey(lower, upper, false)
-		if key == nil {
-			return sources, err
-		}
-		source, _, _ := bytes.Cut(key[1:], []byte{0})
-		sources, lower = append(sources, string(source)), makeReplayPrefix(string(source)).getPrefixEnd()
-	}
 }

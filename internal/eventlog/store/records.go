@@ -21,6 +21,9 @@ type storedRecord struct {
 	Sequence clock.Time `cbor:"7,keyasint,omitempty"`
 }
 
+// isReplayed reports whether the record has an entry in replayTable.
+func (s *storedRecord) isReplayed() bool { return s.Event.Type.IsResumable() && s.Position != 0 }
+
 // loadRecord returns nil when key is absent.
 func (r *reader) loadRecord(key databaseKey) (*storedRecord, error) {
 	var loaded storedRecord
@@ -46,7 +49,7 @@ func visitIndexEntries(stored *storedRecord, visit func(key databaseKey, value [
 	if event.Type == cluster.EventAlert {
 		visit(makeIDPrefix(event.Type, event.ID).addString(event.Camera), recordKey)
 	}
-	if event.Type.IsResumable() && stored.Position != 0 {
+	if stored.isReplayed() {
 		visit(makeReplayPrefix(stored.Source).addTime(stored.Position), recordKey)
 	}
 }
@@ -140,6 +143,9 @@ func (s *Store) insertRecord(t *transaction, written eventlog.Record) error {
 	s.lastSequence = max(s.lastSequence+1, s.env.Clock.Now())
 	stored := &storedRecord{Record: written, Sequence: s.lastSequence}
 	t.oldestTimes.include(&stored.Event)
+	if stored.isReplayed() {
+		t.newestPositions.include(stored.Source, stored.Position)
+	}
 	t.encodeValue(makeRecordKey(&stored.Event), stored)
 	visitIndexEntries(stored, t.setValue)
 	if stored.Event.Type != cluster.EventAlert && stored.Event.Type != cluster.EventAlertUpdate {

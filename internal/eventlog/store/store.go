@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,7 +28,10 @@ import (
 
 const (
 	// maxConcurrentWrites bounds the requests that a slow disk keeps in memory. Each publisher has at most a few.
-	maxConcurrentWrites     = 1024
+	maxConcurrentWrites = 1024
+	// maxConcurrentReads bounds the pages that are being built. A read that waits is dropped when its caller has a quorum
+	// or times out, so a member that is short of CPU builds no backlog.
+	maxConcurrentReads      = 16
 	defaultMaxSnapshotBytes = 1 << 30
 	// openTimeout is how long Open waits for the database before the node starts without it.
 	openTimeout = time.Second
@@ -57,7 +61,8 @@ type Store struct {
 	options     Options
 	database    *database
 	client      *eventlog.Client
-	writeSlots  chan struct{}
+	writeSlots  *semaphore.Weighted
+	readSlots   *semaphore.Weighted
 	isOpen      atomic.Bool
 	isEvacuated atomic.Bool
 	cancel      context.CancelFunc
@@ -77,7 +82,7 @@ func Open(env eventlog.Environment, control Control, options Options) *Store {
 		database: &database{
 			directory: options.Directory, logger: env.Logger, errorLog: rate.Sometimes{Interval: time.Minute},
 		},
-		writeSlots: make(chan struct{}, maxConcurrentWrites),
+		writeSlots: semaphore.NewWeighted(maxConcurrentWrites), readSlots: semaphore.NewWeighted(maxConcurrentReads),
 	}
 	s.replication.recentDigests, _ = lru.New[uint64, struct{}](recentDigestCount) // fails only for a size below 1
 	ctx, cancel := context.WithCancel(context.Background())
@@ -117,7 +122,7 @@ func (s *Store) openDatabase(ctx context.Context) bool {
 		if key != nil {
 			s.lastSequence = decodeTime(key[1:])
 		}
-		return err
+		return cmp.Or(err, r.loadNewestPositions())
 	})
 	if err == nil {
 		err = s.migrateDatabase(ctx)
@@ -137,12 +142,12 @@ func (s *Store) registerHandlers() {
 	eventlog.WriteMethod.Handle(server, writers, s.handleWrite)
 	eventlog.ExchangeStaysMethod.HandleAtTicks(server, rpc.FromCapture, new(eventlog.StayCache).ExchangeStays)
 	eventlog.ListMethod.Handle(server, rpc.FromGateway,
-		func(_ context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
-			return readEvents(s, request.GroupVersion, request, (*reader).listRecords)
+		func(ctx context.Context, request eventlog.ListRequest) (eventlog.ReadResponse, error) {
+			return readEvents(ctx, s, request.GroupVersion, request, (*reader).listRecords)
 		})
 	eventlog.ReplayMethod.Handle(server, rpc.FromGateway,
-		func(_ context.Context, request eventlog.ReplayRequest) (eventlog.ReadResponse, error) {
-			return readEvents(s, request.GroupVersion, request, (*reader).replayRecords)
+		func(ctx context.Context, request eventlog.ReplayRequest) (eventlog.ReadResponse, error) {
+			return readEvents(ctx, s, request.GroupVersion, request, (*reader).replayRecords)
 		})
 	eventlog.GetMethod.Handle(server, rpc.FromGateway, s.handleGet)
 	eventlog.GetGroupMethod.Handle(server, writers, func(context.Context, rpc.Empty) (cluster.EventGroup, error) {
@@ -192,12 +197,10 @@ func (s *Store) handleWrite(ctx context.Context, request eventlog.WriteRequest) 
 	if err := cmp.Or(s.checkOpen(), checkWriter(rpc.GetPeer(ctx).Role, request)); err != nil {
 		return rpc.Empty{}, err
 	}
-	select {
-	case s.writeSlots <- struct{}{}:
-		defer func() { <-s.writeSlots }()
-	case <-ctx.Done():
-		return rpc.Empty{}, ctx.Err()
+	if err := s.writeSlots.Acquire(ctx, 1); err != nil {
+		return rpc.Empty{}, err
 	}
+	defer s.writeSlots.Release(1)
 	var err error
 	if request.SnapshotsOnly {
 		err = s.writeSnapshots(request.Records)
@@ -229,11 +232,15 @@ func (s *Store) WriteRecords(groupVersion int64, records []eventlog.Record) erro
 }
 
 // readEvents runs read unless the store has seen a version above groupVersion.
-func readEvents[Request any](s *Store, groupVersion int64, request Request,
+func readEvents[Request any](ctx context.Context, s *Store, groupVersion int64, request Request,
 	read func(*reader, Request) (eventlog.ReadResponse, error)) (response eventlog.ReadResponse, err error) {
 	if err := s.checkOpen(); err != nil {
 		return response, err
 	}
+	if err := s.readSlots.Acquire(ctx, 1); err != nil {
+		return response, err
+	}
+	defer s.readSlots.Release(1)
 	if groupVersion < s.replication.getMembership().MinVersion {
 		return response, eventlog.ErrOldGroup
 	}
@@ -246,9 +253,9 @@ func readEvents[Request any](s *Store, groupVersion int64, request Request,
 	return response, err
 }
 
-func (s *Store) handleGet(_ context.Context, request eventlog.GetRequest) (eventlog.ReadResponse, error) {
+func (s *Store) handleGet(ctx context.Context, request eventlog.GetRequest) (eventlog.ReadResponse, error) {
 	if request.SnapshotKey != nil {
-		return readEvents(s, math.MaxInt64, *request.SnapshotKey, (*reader).findSnapshot)
+		return readEvents(ctx, s, math.MaxInt64, *request.SnapshotKey, (*reader).findSnapshot)
 	}
-	return readEvents(s, request.GroupVersion, request, (*reader).findAlert)
+	return readEvents(ctx, s, request.GroupVersion, request, (*reader).findAlert)
 }
