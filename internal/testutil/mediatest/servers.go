@@ -38,6 +38,18 @@ func RelayWithMediaMTX(t testing.TB, sourceURL string) string {
 	return url
 }
 
+// RelayWithGo2RTC returns the ONVIF address of go2rtc as a device, whose only stream it pulls from sourceURL.
+func RelayWithGo2RTC(t testing.TB, sourceURL string) string {
+	t.Helper()
+	RequireProgram(t, "go2rtc")
+	address, logPath := loopbacktest.ReserveAddress(t), filepath.Join(t.TempDir(), "log")
+	startProcess(t, exec.Command("go2rtc", "-config", fmt.Sprintf(`{app: {modules: [api, rtsp, onvif]}, log: {output: %q},
+  api: {listen: %q}, rtsp: {listen: %q}, streams: {stream: %q}}`, "file:"+logPath, address, loopbacktest.ReserveAddress(t), sourceURL)))
+	waitForLogText(t, logPath, "[api] listen")
+	waitForLogText(t, logPath, "[rtsp] listen")
+	return "http://" + address + "/onvif/device_service"
+}
+
 // startMediaMTX serves one path, whose settings are the YAML mapping pathConfig.
 func startMediaMTX(t testing.TB, pathConfig string) (url, logPath string) {
 	RequireProgram(t, "mediamtx")
@@ -53,14 +65,26 @@ func startMediaMTX(t testing.TB, pathConfig string) (url, logPath string) {
 // ServeWithGStreamer returns a URL at which GStreamer's RTSP server plays a clip from its start to each client.
 func ServeWithGStreamer(t testing.TB, clipPath string) string {
 	t.Helper()
+	return startGStreamer(t, clipPath, "")
+}
+
+// ReplayWithGStreamer returns the URL of GStreamer's ONVIF replay server, whose recording is a clip that starts at startTime.
+func ReplayWithGStreamer(t testing.TB, clipPath string, startTime time.Time) string {
+	t.Helper()
+	ntpOffset := startTime.Sub(time.Date(1900, 1, 1, 0, 0, 0, 0, time.UTC))
+	return startGStreamer(t, clipPath, fmt.Sprintf("! rtponviftimestamp ntp-offset=%d set-e-bit=true set-t-bit=true", ntpOffset))
+}
+
+// startGStreamer appends lastElement, which may be empty, to the pipeline.
+func startGStreamer(t testing.TB, clipPath, lastElement string) string {
 	codec := "h264"
 	if ReadFrames(t, clipPath)[0].Parameters.Codec == media.H265 {
 		codec = "h265"
 	}
 	const systemPython = "/usr/bin/python3" // The distribution installs the bindings for this interpreter.
 	RequireProgram(t, systemPython)
-	command := exec.Command(systemPython, "-c", gstreamerServerScript,
-		fmt.Sprintf("filesrc location=%q ! qtdemux ! %sparse ! rtp%[2]spay name=pay0 pt=96", clipPath, codec))
+	pipeline := fmt.Sprintf("filesrc location=%q ! qtdemux ! %sparse ! rtp%[2]spay pt=96 %s name=pay0", clipPath, codec, lastElement)
+	command := exec.Command(systemPython, "-c", gstreamerServerScript, pipeline)
 	output, err := command.StdoutPipe()
 	require.NoError(t, err)
 	startProcess(t, command)
