@@ -28,16 +28,15 @@ const (
 	firstCardRetryDelay = 20 * time.Second
 	cardPollInterval    = 500 * time.Millisecond
 	deviceCallTimeout   = 10 * time.Second
-	// One in camerasPerReplay of a node's cameras with cards replays at a time, which at replaySpeed adds half of their bitrate.
-	camerasPerReplay = 2 * replaySpeed
-	minReplayCount   = 2
+	minReplayCount      = 2
 )
 
-// replaySlots limits the replays of a node.
+// replaySlots lets one in replaySpeed of a node's cameras with cards replay at a time. Their live video and the replays
+// together then stay within twice their bitrate, which is what their rate contracts let them sustain.
 type replaySlots struct{ cameraCount, activeCount atomic.Int32 }
 
 func (s *replaySlots) tryAcquire() bool {
-	if s.activeCount.Add(1) <= max(s.cameraCount.Load()/camerasPerReplay, minReplayCount) {
+	if s.activeCount.Add(1) <= max(s.cameraCount.Load()/replaySpeed, minReplayCount) {
 		return true
 	}
 	s.release()
@@ -98,7 +97,8 @@ func (f *cardFiller) isLiveVideoTimely() bool {
 		f.backlog.importingSince.load() == 0 && !f.importer.isLiveVideoLate.Load()
 }
 
-// fillNextGap makes one attempt for the oldest gap that is due. It returns only the errors of the cluster.
+// fillNextGap makes one attempt for the oldest gap that is due. It returns only the errors of the cluster, which do not
+// count as an attempt.
 func (f *cardFiller) fillNextGap(ctx context.Context) error {
 	interval := clock.Interval{Start: f.checkedUntil, End: f.reception.getStreamingSince().Add(cardDelay / 2)}
 	for start, attempt := range f.attempts {
@@ -126,18 +126,15 @@ func (f *cardFiller) fillNextGap(ctx context.Context) error {
 		return nil
 	}
 	importedUntil, err := f.fillGap(ctx, next)
-	isDeferred := errors.Is(err, errLiveVideoLate) || errors.Is(err, errGapChanged)
-	switch count := attempts[next.Start].count; {
-	case importedUntil != 0:
+	if errors.Is(err, errLiveVideoLate) || errors.Is(err, errGapChanged) {
+		return err
+	}
+	if count := attempts[next.Start].count; importedUntil != 0 {
 		attempts[next.Start] = cardAttempt{} // The next listing shows what remains.
-	case isDeferred:
-		attempts[next.Start] = cardAttempt{count, time.Now().Add(firstCardRetryDelay)}
-	default:
+	} else {
 		attempts[next.Start] = cardAttempt{count + 1, time.Now().Add(firstCardRetryDelay << (2 * count))}
 	}
-	if !isDeferred {
-		f.setFailure(err)
-	}
+	f.setFailure(err)
 	return nil
 }
 

@@ -118,6 +118,36 @@ func TestGapIsFilledFromTheCardWithoutALostOrRepeatedFrame(t *testing.T) {
 	}
 }
 
+func TestReplayThatYieldedToLiveVideoResumesOnceThatIsTimely(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		const outageDuration = 12 * time.Second
+		c := startCardCamera(t, simulator.StreamConfig{}, simulator.Behavior{})
+		c.runFault(simulator.Fault{Kind: simulator.FaultDisconnect, Duration: outageDuration})
+		for c.owner.card.replays.activeCount.Load() == 0 {
+			time.Sleep(tickInterval)
+		}
+		c.owner.card.importer.isLiveVideoLate.Store(true)
+		time.Sleep(maxReplayPause + time.Second)
+		gaps, _ := c.verifyLog()
+		require.Len(t, gaps, 1)
+		require.Zero(t, c.owner.card.replays.activeCount.Load())
+		c.owner.card.importer.isLiveVideoLate.Store(false)
+		time.Sleep(firstCardRetryDelay - 2*time.Second) // It is no failed attempt.
+		gaps, _ = c.verifyLog()
+		require.Empty(t, gaps)
+		require.Empty(t, c.owner.card.listWarnings())
+	})
+}
+
+func TestReplaysOfANodeAddAtMostItsCamerasBitrate(t *testing.T) {
+	var slots replaySlots
+	slots.cameraCount.Store(100)
+	for slots.tryAcquire() {
+		require.LessOrEqual(t, slots.activeCount.Load()*replaySpeed, slots.cameraCount.Load())
+	}
+	require.Equal(t, slots.cameraCount.Load(), slots.activeCount.Load()*replaySpeed)
+}
+
 func TestLongGapIsFilledAtALimitedRateWithFewImports(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		const outageDuration = 7 * time.Minute
