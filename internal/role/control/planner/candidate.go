@@ -41,7 +41,7 @@ func (s *State) computeRank(n *node) rank {
 	case s.isNodeOverloaded(n):
 		return rankImpaired
 	// A takeover must fence all but one member of a nodeset, so one unreachable record node is no obstacle.
-	case n.isFailing || n.lacksDetector || n.brokenLinkCount > 1 || n.isLimited && n.backoff.isActive(now):
+	case n.isFailing || n.lacksDetector || n.brokenLinkCount > 1 || s.hasRecentlyLostCameras(n):
 		return rankImpaired
 	// A single restart, as in a rolling upgrade, says nothing against the new process.
 	case n.isLimited || n.backoff.isRepeated(now) || n.backoff.isActive(now) && n.report.Uptime > n.backoff.delay:
@@ -79,11 +79,15 @@ func (s *State) hasDrainBudget(n *node) bool {
 }
 
 func (s *State) hasEvacuationBudget(n *node) bool {
-	return n.maxWait <= s.waitLimit && s.hasDrainBudget(n)
+	return n.maxWait <= s.waitLimit && s.hasDrainBudget(n) && n.hasCPUForTrial()
 }
 
+// hasCPUForTrial allows a node that is short of CPU one trial at a time, which shows whether it has room for one camera.
+func (n *node) hasCPUForTrial() bool { return !n.isShort() || n.reserved.CameraCount == 0 }
+
 func (s *State) hasSingleBudget(n *node) bool {
-	return n.maxWait <= s.waitLimit/2 && n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1)
+	return n.maxWait <= s.waitLimit/2 && n.singleTrialCount < singleTrialsPerSlot*max(n.Capacity.SetupSlotCount, 1) &&
+		n.hasCPUForTrial()
 }
 
 // getRankFor returns the rank of n as the next owner of c.

@@ -72,8 +72,6 @@ type nodeHealth struct {
 	diedAt, revivedAt time.Time
 	// overloadedAt is when the node was last late with its video, and either short of CPU or late with its heartbeats.
 	overloadedAt time.Time
-	// isEvacuating is true from the trial that shows that a failing node can keep no camera, until its last has ended.
-	isEvacuating bool
 	// isLimited is true from the first camera that it loses for lack of capacity until it has been refilled, one camera at a time.
 	isLimited bool
 	// backoff delays the refill after a lost trial, a death or a restart.
@@ -115,13 +113,16 @@ func (s *State) GetCondition(name string) NodeCondition {
 // capacity for one machine, so there is one result.
 func (s *State) FindSlowMachine() string {
 	for _, n := range s.nodes {
-		if !s.isOverloaded && n.backoff.isActive(s.now) && (n.isEvacuating || len(n.cameras) == 0) &&
+		if !s.isOverloaded && n.backoff.isActive(s.now) && (n.isLimited || len(n.cameras) == 0) &&
 			s.now.Sub(n.backlogReportedAt) < backlogReportLifetime {
 			return n.Machine
 		}
 	}
 	return ""
 }
+
+// hasRecentlyLostCameras reports whether trials have shown that n lacks capacity, and its backoff since then is active.
+func (s *State) hasRecentlyLostCameras(n *node) bool { return n.isLimited && n.backoff.isActive(s.now) }
 
 func (n *node) isAlive() bool { return !n.isDead && !n.isSilent }
 
@@ -202,7 +203,7 @@ func (s *State) assessNodes(reports map[string]Report) {
 	}
 	s.detectOverload()
 	s.detectSilence()
-	s.measureCapacities()
+	s.measureCPUPressure()
 	// An idle node has no delays, so it would make the others look late.
 	loaded := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
 		return !n.isAlive() || len(n.cameras) == 0 || n.report.Capture == nil
@@ -240,11 +241,7 @@ func (s *State) readReport(n *node, report Report) {
 			case c == nil:
 			case c.owner == n:
 				n.sessions[c], n.maxWait = session, max(n.maxWait, session.StorageWait)
-				c.storagePeak.addWait(session.StorageWait, report.ReceivedAt)
-				c.receivePeak.addWait(session.ReceiveDelay, report.ReceivedAt)
-				if !isReceiveLate(previous[c]) {
-					c.receiveLateSince = s.now
-				}
+				c.recordDelays(session, report.ReceivedAt)
 				if !s.isRecovering(c) {
 					n.maxSettledWait = max(n.maxSettledWait, session.StorageWait)
 				}
@@ -260,6 +257,9 @@ func (s *State) readReport(n *node, report Report) {
 		n.holdsVideo, n.backlogReportedAt = !n.isDead, report.ReceivedAt
 	}
 	for c, earlier := range previous {
+		if _, isReported := n.sessions[c]; c.owner == n && !isReported {
+			c.recordDelays(cluster.SessionReport{}, report.ReceivedAt)
+		}
 		if c.owner == n && !n.isDead && report.Capture != nil && !isReceiveLate(n.sessions[c]) {
 			if c.isAtFault && earlier.ReceiveDelay > recentWindow {
 				c.backoff = retryBackoff{} // The trials that an outage lost say nothing about the next fault.
@@ -309,20 +309,39 @@ func (s *State) detectSilence() {
 			n.gaps.add(n.report.EchoGap)
 		}
 	}
-	limit := s.computeSilenceLimit()
+	peerLimit, isShortageShared := s.computeSilenceLimit(), s.areMostNodesShort()
 	for _, n := range s.nodes {
-		silence := n.report.Silence
+		silence, limit, deathLimit := n.report.Silence, peerLimit, deathFactor*peerLimit
 		if s.isOverloaded { // A node that reads its replies too late to echo them is no worse than its successors.
 			silence = min(silence, s.now.Sub(n.report.ReceivedAt))
 		}
-		if !n.isDead && silence > deathFactor*limit {
-			n.isDead, n.diedAt = true, s.now
+		// A shortage of CPU explains a silence. Trials keep the video meanwhile, unless their nodes lack CPU too.
+		if n.isShort() && isShortageShared {
+			limit, deathLimit = maxSilenceLimit, deathFactor*maxSilenceLimit
+		} else if n.isShort() {
+			deathLimit = max(deathLimit, maxSilenceLimit)
+		}
+		if !n.isDead && silence > deathLimit {
+			n.isDead, n.diedAt, n.isLimited = true, s.now, n.isLimited || n.isShort()
 		}
 		n.isSilent = !n.isDead && silence > limit
 		if n.isDead {
 			n.backoff.extend(s.now, nodeBackoffRange)
 		}
 	}
+}
+
+func (s *State) areMostNodesShort() bool {
+	var runningCount, shortCount int
+	for _, n := range s.nodes {
+		if !n.isDead {
+			runningCount++
+			if n.isShort() {
+				shortCount++
+			}
+		}
+	}
+	return shortCount > runningCount/2
 }
 
 // computeSilenceLimit sets and omits overdueDomain, so that a rack fails as fast as a machine.

@@ -48,3 +48,27 @@ func TestSharedOverloadStopsMovesExceptFromDeadNodes(t *testing.T) {
 		}
 	}
 }
+
+// Three machines keep 10% more CPU than their cameras need, and each in turn gets none for 1.2 s.
+func TestEquallyStarvedNodesAreNotDeclaredDeadInTurn(t *testing.T) {
+	const endTime = 60.0
+	s := newSimulation(threeNodes, 1, endTime+20, 0, false)
+	for index, n := range s.nodes {
+		n.cores = 1.1 * n.computeRequiredCores()
+		s.schedule(faultTime, func() { n.stalledUntil = faultTime + 0.9 })
+		for at := faultTime + 4 + 5*float64(index); at < endTime; at += 15 {
+			s.schedule(at, func() { n.stalledUntil, n.mutedUntil = at+1.2, at+1.2 })
+		}
+	}
+	s.runUntil(endTime)
+	result := s.computeOutcome()
+	t.Logf("%+.3v, %d trials", result, s.trialCount)
+	require.NotContains(t, s.listReasons(), cluster.MoveOwnerDead)
+	require.Less(t, result.otherLag, 5.0)
+	require.Zero(t, result.otherLoss)
+
+	s.markVictims(s.nodes[0])
+	s.killNode(s.nodes[0])
+	s.runUntil(endTime + deathFactor*maxSilenceLimit.Seconds() + 0.5)
+	require.Zero(t, s.countOwned(s.nodes[0]))
+}

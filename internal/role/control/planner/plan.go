@@ -9,7 +9,8 @@
 //     (trial_state.go). Only a node that is dead, has restarted or is leaving loses a camera without a won trial, and so
 //     does the late owner of a camera that allows one session.
 //  3. A late camera moves only when its recording lag is at risk and its owner is not catching up (tolerance.go).
-//  4. A node gets cameras by its measured CPU pressure, and not only by its declared capacity (capacity.go).
+//  4. A late node loses only the bitrate that exceeds its measured throughput, and a node gets cameras by its measured CPU
+//     pressure and not only by its declared capacity (capacity.go).
 //  5. Trials are limited by each candidate's setup slots (candidate.go), and repetitions by backoffs (backoff.go).
 //
 // journal/planner.md has the measurements and the rejected designs.
@@ -179,7 +180,7 @@ func (s *State) evacuateNodes() {
 // storage may catch up again, so the cameras' own backoffs count too.
 func (s *State) needsEvacuationTrial(c *camera) bool {
 	n := c.owner
-	return !c.evacuationBackoff.isActive(s.now) && (n.isEvacuating || n.lacksDetector || n.isReceivingLate || s.isTrialDue(c))
+	return !c.evacuationBackoff.isActive(s.now) && (s.isReducing(n) || n.lacksDetector || n.isReceivingLate || s.isTrialDue(c))
 }
 
 // testLateCameras starts trials for the late cameras of the nodes that keep their other cameras. The call for
@@ -233,7 +234,7 @@ func (s *State) moveCamera(c *camera, successor *node, move cluster.Move) {
 	if predecessor != s.unassigned {
 		move.From, move.FirstKeyframe = predecessor.Name, successor.sessions[c].FirstKeyframe
 		c.move, c.movedAt, c.wasTolerated = &move, s.now, false
-		c.storagePeak, c.receivePeak = waitPeak{}, waitPeak{}
+		c.storageHistory, c.receiveHistory = delayHistory{}, delayHistory{}
 	}
 	// A working predecessor keeps its session as the standby, so that the camera always has a second one.
 	if c.standby == successor && move.Reason.IsPlanned() {

@@ -61,6 +61,40 @@ func TestPlannerSettlesOnMachinesOfUnevenSpeed(t *testing.T) {
 	}
 }
 
+// stealCPUInBursts gives each node 2.4 times the CPU that its cameras need, of which its host steals a share that changes
+// about every 2 s. The mean is 10%, and 40% on every tenth host, where a burst can take 85%.
+func (s *simulation) stealCPUInBursts(end float64) {
+	for index, n := range s.nodes {
+		cores, meanShare := 2.4*n.computeRequiredCores(), 0.1
+		if index%10 == 1 {
+			meanShare = 0.4
+		}
+		for at := faultTime; at < end; at += 1 + 2*s.random.Float64() {
+			stolenShare := min(meanShare*2.2*s.random.Float64(), 0.85)
+			s.schedule(at, func() { n.cores = cores * (1 - stolenShare) })
+		}
+	}
+}
+
+func TestMachinesWhoseCPUIsStolenInBurstsAreNotEmptiedRepeatedly(t *testing.T) {
+	skipWithRaceDetector(t)
+	const minuteCount = 5
+	for seed := range *seedCount {
+		s := newSimulation(converged, seed, minuteCount*60, 0.05, false)
+		s.stealCPUInBursts(minuteCount * 60)
+		var slowCameraCount int
+		for index := 1; index < len(s.nodes); index += 10 {
+			slowCameraCount += s.countOwned(s.nodes[index])
+		}
+		s.runUntil(minuteCount * 60)
+		result := s.computeOutcome()
+		t.Logf("seed %d: %+.3v, %d trials", seed, result, s.trialCount)
+		assert.LessOrEqual(t, result.moveCount, slowCameraCount)
+		assert.Less(t, result.otherLag, 5.0)
+		assert.Zero(t, result.otherLoss+result.criticalLoss)
+	}
+}
+
 func TestShareOfASlowMachineFollowsItsCapacity(t *testing.T) {
 	skipWithRaceDetector(t)
 	const settlingTime, duration = 60, 300

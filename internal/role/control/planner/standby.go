@@ -61,7 +61,7 @@ func (s *State) assignStandby(c *camera) {
 func (s *State) replaceImpairedStandby(c *camera) {
 	session := c.standby.sessions[c]
 	isLate := isReceiveLate(session) && !isReceiveLate(c.owner.sessions[c]) && c.site.lateBitrate == 0
-	isSlow := c.standby.isLimited && c.standby.backoff.isActive(s.now)
+	isSlow := s.hasRecentlyLostCameras(c.standby)
 	switch {
 	case c.standby.isLeaving:
 		// A leaving owner may have only this node to move to, and during a cluster-wide shutdown nothing should change.

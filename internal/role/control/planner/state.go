@@ -46,7 +46,7 @@ type State struct {
 type node struct {
 	cluster.Node
 	nodeHealth
-	cpuCapacity
+	measuredCapacity
 	recordLinks
 	domain  string
 	cameras []*camera
@@ -86,11 +86,9 @@ type camera struct {
 	backoff, evacuationBackoff retryBackoff
 	failedCandidate            *node // of the latest trial, if it was not timely
 	// wasTolerated is true if the latest trial ended only because the owner was not late enough.
-	wasTolerated             bool
-	storagePeak, receivePeak waitPeak // at the current owner
-	// receiveLateSince is, while the owner receives the camera late, when that began.
-	receiveLateSince time.Time
-	movedAt          time.Time
+	wasTolerated                   bool
+	storageHistory, receiveHistory delayHistory // at the current owner
+	movedAt                        time.Time
 	// releasedAt is the latest move with ClosesFirst. For trialTimeout after it the camera is not late, because the
 	// owner's delay includes the refusals, and a candidate could take the only session before the owner does.
 	releasedAt time.Time

@@ -78,7 +78,7 @@ func (s *State) chargeBudget(c *camera) {
 	case candidate == nil:
 	case c.trial.purpose != purposeEvacuation:
 		candidate.singleTrialCount++
-	case c.trial.receivingSince.IsZero() || !c.owner.isEvacuating && !c.owner.isLeaving && !c.trial.replacesStandby:
+	case c.trial.receivingSince.IsZero() || !s.isReducing(c.owner) && !c.owner.isLeaving && !c.trial.replacesStandby:
 		candidate.evacuationTrialCount++
 	}
 }
@@ -94,27 +94,20 @@ func (s *State) decideTrials() {
 		c.isListedInTrial = c.trial != nil
 		return c.trial == nil
 	})
-	evacuating := map[*node]bool{}
 	for _, n := range s.nodes {
 		n.evacuationTrialCount, n.singleTrialCount = 0, 0
 	}
 	for _, c := range s.trialCameras {
 		s.chargeBudget(c)
-		evacuating[c.owner] = evacuating[c.owner] || c.trial.purpose == purposeEvacuation && !c.trial.replacesStandby
-	}
-	for _, n := range s.nodes {
-		n.isEvacuating = n.isEvacuating && (n.isFailing || evacuating[n])
 	}
 }
 
 // getMoveReason returns why c should move to a timely candidate, or "" if it should stay.
 func (s *State) getMoveReason(c *camera) cluster.MoveReason {
-	owner, t := c.owner, c.trial
-	isOwnerLate := s.isStorageOverdue(c) || c.lacksAnalysis() || s.isReceiveOverdue(c)
 	switch {
-	case isOwnerLate || owner.isEvacuating && t.purpose == purposeEvacuation || owner.isLeaving:
+	case s.mustMove(c.owner, s.assessTrialCamera(c)) || c.lacksAnalysis() || c.owner.isLeaving:
 		return s.getOwnerFault(c)
-	case t.purpose == purposeRebalance:
+	case c.trial.purpose == purposeRebalance:
 		return cluster.MoveRebalance
 	default:
 		return ""
@@ -126,7 +119,7 @@ func (s *State) getOwnerFault(c *camera) cluster.MoveReason {
 	switch owner := c.owner; {
 	case owner.isLeaving && !owner.isFailing:
 		return cluster.MoveDrain
-	case owner.isFailing || owner.isEvacuating:
+	case owner.isFailing || owner.isLimited && s.isReducing(owner):
 		return cluster.MoveOwnerFailing
 	case s.isStorageLate(c, owner.sessions[c]):
 		return cluster.MoveStorageLate
@@ -142,9 +135,12 @@ func (s *State) mustCloseFirst(c *camera) bool {
 	if c.trial.replacesStandby || c.trial.purpose == purposeRebalance || c.trial.purpose == purposeReturn {
 		return false
 	}
+	level, hasLostCameras := s.assessStorage(c), s.hasRecentlyLostCameras(c.owner)
+	if c.owner.isFailing || hasLostCameras {
+		level = max(level, s.assessReception(c))
+	}
 	return s.mayLeaveUntested(c) || (session.IsConnected || !isReported) &&
-		(c.owner.isEvacuating && c.lacksAnalysis() || s.isStorageOverdue(c) ||
-			(c.owner.isFailing || c.owner.isEvacuating) && isReceiveLate(session))
+		(hasLostCameras && c.lacksAnalysis() || level >= urgencyOverdue && s.mustMove(c.owner, level))
 }
 
 // mayLeaveUntested reports whether the owner of c leaves, and may give it to a node that has not received it.
@@ -157,10 +153,8 @@ func (s *State) commitTrial(c *camera, move cluster.Move) {
 		owner.backoff.extend(s.now, nodeBackoffRange)
 		c.backoff.extend(s.now, cameraBackoffRange)
 		// A refused session does not show that another node would do better.
-		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.isStorageOverdue(c)) {
-			isWithinTolerance := s.isStorageOverdue(c) && owner.sessions[c].StorageWait <= maxStorageTolerance &&
-				!c.waitsForUplink()
-			owner.isEvacuating, owner.isLimited = owner.isEvacuating || !isWithinTolerance, true
+		if move.Reason == cluster.MoveOwnerFailing && (!move.ClosesFirst || s.assessStorage(c) != urgencyNone) {
+			owner.isLimited = true
 		}
 		owner.rank = s.computeRank(owner)
 	}

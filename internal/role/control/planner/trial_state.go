@@ -171,15 +171,15 @@ func (s *State) getReadyTimeout(c *camera) time.Duration {
 	switch t, session := c.trial, c.owner.sessions[c]; {
 	case isReceiveLate(session) && (t.wasSilent || c.mayHaveReturned() && !t.receivingSince.IsZero()):
 		return t.receivingSince.Sub(t.startedAt) + trialTimeout
-	case s.isStorageLate(c, session):
-		return trialTimeout + maxStorageTolerance
+	case s.isStorageLate(c, session), isReceiveLate(session) && (c.owner.isLate || c.owner.isShort()):
+		return maxKeyframeWait
 	default:
 		return trialTimeout
 	}
 }
 
 func (s *State) getReceivingTimeout(c *camera) time.Duration {
-	if c.trial.replacesStandby || s.getMoveReason(c) != "" || s.isStorageLate(c, c.owner.sessions[c]) {
+	if c.trial.replacesStandby || s.getMoveReason(c) != "" {
 		return maxKeyframeWait
 	}
 	return s.getReadyTimeout(c)
