@@ -23,6 +23,9 @@ func (r MoveReason) IsPlanned() bool { return r == MoveDrain || r == MoveRebalan
 // IsSlowOwner reports whether the previous owner was running, and too slow for its cameras.
 func (r MoveReason) IsSlowOwner() bool { return r == MoveOwnerFailing || r == MoveStorageLate }
 
+// IsLateSession reports whether the previous owner was running, and received the camera late.
+func (r MoveReason) IsLateSession() bool { return r == MoveReceiveLate || r == MoveOwnerFailing }
+
 // Move is one change of a camera's owner.
 type Move struct {
 	From   string     `cbor:"1,keyasint"`

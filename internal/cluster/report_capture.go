@@ -131,7 +131,7 @@ type CameraStatus struct {
 	IsProvisional bool `cbor:"IsProvisional,omitempty"`
 	// IsGapTentative means that Cause has no gap event, because the session is late and still receives data.
 	IsGapTentative bool `cbor:"IsGapTentative,omitempty"`
-	// IsGapConfirmed is the Gap.IsConfirmed of Cause.
+	// IsGapConfirmed is the Gap.IsConfirmed of Cause. Without a Cause, it says that the node is not at fault for a late session.
 	IsGapConfirmed bool `cbor:"IsGapConfirmed,omitempty"`
 	// RecurringCause is the cause of the latest gap while gaps keep recurring, also between them. They began at RecurringSince.
 	RecurringCause GapCause   `cbor:"RecurringCause,omitempty"`

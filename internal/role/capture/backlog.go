@@ -253,12 +253,15 @@ func (b *backlog) recordWrite(entry *backlogSegment, part storedPart, appended *
 // acknowledgePart takes the header of an acknowledged segment. Its entry is settled if all of it is stored.
 // Otherwise the rest may belong in another gap.
 func (b *backlog) acknowledgePart(header segment.Header, now clock.Time) (isPartial bool) {
+	var edge storedEdge
 	b.updateStates(func(entry *backlogSegment) segmentState {
 		part := entry.findWrite(header)
 		if part == nil {
 			return entry.state
 		}
-		part.isAcknowledged = true
+		if part.isAcknowledged = true; part.to == len(entry.frames) {
+			edge = storedEdge{sessionTime: entry.End, logTime: part.End}
+		}
 		if entry.state == stateWriting {
 			b.budget.recordAcknowledgement(header.Size, now.Sub(entry.finishedAt), time.Since(entry.appendedAt))
 		}
@@ -268,6 +271,9 @@ func (b *backlog) acknowledgePart(header segment.Header, now clock.Time) (isPart
 		isPartial = true
 		return stateOffered
 	})
+	if gaps := b.gaps.Load(); gaps != nil && edge.sessionTime != 0 {
+		gaps.recordStoredEdge(edge)
+	}
 	concurrency.SendSignal(b.writable)
 	return isPartial
 }

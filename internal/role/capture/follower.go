@@ -15,6 +15,7 @@ type writerProgress struct {
 	advancedAt        clock.Time // when acknowledgedUntil last increased
 	waitsForUplink    bool
 	isOffline         bool // the writer receives no video
+	isHealthy         bool // see CameraStatus.IsGapConfirmed
 	// recorded is an interval of capture time in which the log certainly has every frame.
 	recorded      clock.Interval
 	nextKeyframes []cluster.NextKeyframe
@@ -39,7 +40,7 @@ func newWriterProgress(status cluster.CameraStatus) writerProgress {
 	return writerProgress{
 		acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
 		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil), waitsForUplink: status.WaitsForUplink,
-		isOffline: status.State == cluster.CameraOffline,
+		isOffline: status.State == cluster.CameraOffline, isHealthy: status.IsGapConfirmed,
 		recorded: clock.Interval{
 			Start: status.ContiguousSince,
 			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),
@@ -109,6 +110,7 @@ func (f *follower) followWriter(name string, progress writerProgress) {
 func (f *follower) recordMissingStatus(name string, err error) {
 	progress := f.getProgress(name)
 	progress.node, progress.isSilent, progress.hasStopped = name, err != nil, err == nil
+	progress.isHealthy = progress.isHealthy && err == nil
 	f.state.update(func(state *followerState) { state.progress = &progress })
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/capture/join"
 )
 
 // maxClosedGapCount covers a minute of unwritten video with a gap in every second.
@@ -25,22 +26,30 @@ const (
 // gapState is a camera's open gap. Cause is empty while frames are recorded.
 type gapState struct {
 	cluster.Gap
-	since        clock.Time
-	followsVideo bool // since is the end of this node's video
-	isPublished  bool
+	since clock.Time
+	// videoEnd is the end of the session's video before the gap, or zero if another gap or nothing precedes it.
+	videoEnd    clock.Time
+	isPublished bool
 	// isDue is true once the gap waits only for Gap.IsConfirmed, and isCompared once that is decided.
 	isDue, isCompared bool
 }
 
+func (s gapState) followsVideo() bool { return s.videoEnd != 0 }
+
+// storedEdge is the end of a stored segment, as its session and the log date it. A join can move it.
+type storedEdge struct{ sessionTime, logTime clock.Time }
+
 // awaitsConfirmation is true only for a gap that follows video, because a first handshake can be slow for any reason.
 func (s gapState) awaitsConfirmation() bool {
-	return s.followsVideo && s.Cause.IsConnectionFailure() && !s.isCompared
+	return s.followsVideo() && s.Cause.IsConnectionFailure() && !s.isCompared
 }
 
 // gapTracker publishes the cause of each interval in which a camera's frames are missing.
 type gapTracker struct {
 	camera  string
 	publish func(cluster.Event) bool // returns false while another node is responsible for the camera
+	// publishUnconditionally serves the gaps after this node's stored video, which only this node can explain.
+	publishUnconditionally func(cluster.Event)
 	// isLossConfirmed decides Gap.IsConfirmed, once for each loss of video.
 	isLossConfirmed func(videoEnd clock.Time) bool
 
@@ -49,9 +58,8 @@ type gapTracker struct {
 	closed []gapState // the latest ones, oldest first
 	// recurringSince is the start of the latest closed gaps that were less than recurrenceInterval apart.
 	recurringSince clock.Time
-	// importedEnd and importPublisher are the last arguments of publishFollowingGaps, for a gap that was still open.
-	importedEnd     clock.Time
-	importPublisher eventPublisher
+	// lastStored is the latest edge, whose gap may not have closed or begun yet.
+	lastStored storedEdge
 }
 
 // setCause notes why frames are missing. videoEnd is the end of the recorded video, or zero. A cause
@@ -61,7 +69,7 @@ func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
 	defer g.mutex.Unlock()
 	switch {
 	case g.state.Cause == "":
-		g.state = gapState{since: cmp.Or(videoEnd, g.state.since), followsVideo: videoEnd != 0}
+		g.state = gapState{since: cmp.Or(videoEnd, g.state.since), videoEnd: videoEnd}
 	case g.state.Cause != gap.Cause && g.state.isPublished:
 		g.publishState(now)
 		g.state = gapState{Gap: g.state.Gap, since: now}
@@ -75,7 +83,7 @@ func (g *gapTracker) setCause(gap cluster.Gap, videoEnd, now clock.Time) {
 func (g *gapTracker) confirmOutage(now clock.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if state := &g.state; !state.followsVideo && !state.IsConfirmed && state.Cause == cluster.CauseCameraUnreachable &&
+	if state := &g.state; !state.followsVideo() && !state.IsConfirmed && state.Cause == cluster.CauseCameraUnreachable &&
 		now.Sub(state.since) >= stallThreshold {
 		state.IsConfirmed = g.isLossConfirmed(state.since)
 	}
@@ -103,10 +111,14 @@ func (g *gapTracker) awaitsComparison(now clock.Time) bool {
 	return g.state.awaitsConfirmation() && now.Sub(g.state.since).Abs() < comparisonDelay
 }
 
-func (g *gapTracker) publishBeginning() {
+func (g *gapTracker) compareWithPeers() {
 	if g.state.awaitsConfirmation() {
 		g.state.IsConfirmed, g.state.isCompared = g.isLossConfirmed(g.state.since), true
 	}
+}
+
+func (g *gapTracker) publishBeginning() {
+	g.compareWithPeers()
 	if g.state.isDue = false; !g.state.isPublished {
 		g.state.isPublished = g.publishState(0)
 	}
@@ -151,7 +163,7 @@ func (g *gapTracker) closeGap(end clock.Time) {
 			g.recurringSince = g.state.since
 		}
 		g.closed = append(g.closed[max(len(g.closed)+1-maxClosedGapCount, 0):], g.state)
-		g.publishGapsAfterImport()
+		g.publishGapAfter(g.lastStored)
 	}
 	g.state = gapState{since: end}
 }
@@ -180,27 +192,41 @@ func (g *gapTracker) attributeRefusal(takeoverCause cluster.GapCause) {
 	}
 }
 
-// publishFollowingGaps publishes the gaps that follow imported video, which need not be the writer's.
-func (g *gapTracker) publishFollowingGaps(importedEnd clock.Time, publisher eventPublisher) {
+// recordStoredEdge is called for each segment whose last frame a writer or an import of this node has stored.
+func (g *gapTracker) recordStoredEdge(edge storedEdge) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.importedEnd, g.importPublisher = importedEnd, publisher
-	g.publishGapsAfterImport()
+	if edge.sessionTime >= g.lastStored.sessionTime {
+		g.lastStored = edge
+	}
+	g.publishGapAfter(edge)
 }
 
-// addFinalGap notes the gap from videoEnd to the end of the pipeline. It is published only if an import ends at videoEnd.
+// addFinalGap notes the gap from videoEnd to the end of the pipeline. It is published only if stored video ends at videoEnd.
 func (g *gapTracker) addFinalGap(gap cluster.Gap, videoEnd clock.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.closed = append(g.closed, gapState{Gap: gap, since: videoEnd, followsVideo: true})
-	g.publishGapsAfterImport()
+	g.closed = append(g.closed, gapState{Gap: gap, since: videoEnd, videoEnd: videoEnd})
+	g.publishGapAfter(g.lastStored)
 }
 
-func (g *gapTracker) publishGapsAfterImport() {
-	for index, gap := range g.closed {
-		if g.importPublisher != nil && !gap.isPublished && gap.since.Sub(g.importedEnd).Abs() < overdueMargin {
-			g.importPublisher.Publish(newGapEvent(g.camera, gap.since, gap.Gap))
-			g.closed[index].isPublished = true
+// findUnpublishedGap returns the open gap if it follows video and has no event.
+func (g *gapTracker) findUnpublishedGap() (_ gapState, found bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.compareWithPeers()
+	return g.state, g.state.Cause != "" && g.state.followsVideo() && !g.state.isPublished
+}
+
+// publishGapAfter publishes the closed gap that follows edge, unless it has an event at the time at which the log has it.
+func (g *gapTracker) publishGapAfter(edge storedEdge) {
+	for index := range g.closed {
+		gap := &g.closed[index]
+		if gap.followsVideo() && gap.videoEnd == edge.sessionTime && (!gap.isPublished || gap.since != edge.logTime) {
+			observed := gap.Gap
+			observed.End = max(observed.End, edge.logTime.Add(join.MinGap))
+			g.publishUnconditionally(newGapEvent(g.camera, edge.logTime, observed))
+			gap.since, gap.isPublished = edge.logTime, true
 		}
 	}
 }

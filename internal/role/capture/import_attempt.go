@@ -93,9 +93,6 @@ func (a *importAttempt) importRun() error {
 		a.hasProgress = true
 		a.backlog.acknowledgePart(info.Header, a.env.Clock.Now())
 		a.counters.importedSegments.Add(1)
-		if gaps := a.backlog.gaps.Load(); gaps != nil {
-			gaps.publishFollowingGaps(info.End, a.publisher)
-		}
 		a.publishSegment(info.Header, info.Machines, a.env.Clock.Now())
 	}
 	if err == nil {

@@ -29,6 +29,7 @@ type gapObserver struct {
 func (o *gapObserver) start(camera *cluster.Camera) {
 	o.gaps.camera, o.gaps.publish, o.gaps.state.since = camera.ID, o.publishGap, o.assignment.startedAt
 	o.gaps.isLossConfirmed = o.isLossConfirmed
+	o.gaps.publishUnconditionally = func(event cluster.Event) { o.publisher.Publish(event) }
 	if len(camera.Epochs) == 0 && len(camera.Removals) == 0 {
 		o.gaps.state.since = camera.AdmittedAt
 	}
@@ -76,6 +77,12 @@ func (o *gapObserver) handleTick(now clock.Time) {
 // seconds, when the peers may have recovered from the same outage.
 func (o *gapObserver) isLossConfirmed(videoEnd clock.Time) bool {
 	return o.timelyAt.load() > videoEnd || o.peers.isAsTimelyAsPeers() || o.reception.getState().isRefusedByCamera()
+}
+
+// isNodeHealthy reports whether the node runs, stores the camera's video in time, and is as timely as its peers.
+func (o *gapObserver) isNodeHealthy(now clock.Time) bool {
+	return o.peers.isAsTimelyAsPeers() && o.backlog.hasCredit() && o.local.getStorageWait(now) <= storageWaitThreshold &&
+		!o.pauses.hasPausedSince(now.Add(-stallThreshold), now)
 }
 
 func (o *gapObserver) publishCause() { o.gaps.publishCause(o.env.Clock.Now()) }

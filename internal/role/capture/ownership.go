@@ -74,11 +74,11 @@ func (o *ownership) runWriter(ctx, writeContext context.Context, inputEnded <-ch
 	}
 	name, _ := o.assignment.findPredecessor()
 	predecessor, _ := o.control.GetNode(name) // The seal can remove it from the view.
-	ownerlessStart := o.observer.findOwnerlessStart()
+	ownerlessStart, handover := o.observer.findOwnerlessStart(), o.observer.describeTakeover(predecessor, cause)
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
 	if writer, err := o.takeOverLog(ctx, writeContext, inputEnded, cause); err == nil {
 		o.observer.publishOwnerlessGap(ownerlessStart, writer.PreviousEnd())
-		o.writeLog(writeContext, writer, takeover{predecessor, cause}, inputEnded)
+		o.writeLog(writeContext, writer, handover, inputEnded)
 	}
 }
 

@@ -111,7 +111,7 @@ func (p *pipeline) run(ctx context.Context) {
 	close(inputEnded)
 	defer time.AfterFunc(flushTimeout, stopWriting).Stop()
 	group.Wait()
-	p.observer.recordFinalBackpressure()
+	p.observer.recordFinalGap()
 }
 
 func (p *pipeline) update(camera cluster.Camera) {

@@ -5,12 +5,15 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
-// recordFinalBackpressure runs when the pipeline has ended. If a full spool kept it from reading the camera after its last
-// frame, no later frame closes that gap, and the next writer knows only that it took over.
-func (o *gapObserver) recordFinalBackpressure() {
+// recordFinalGap runs when the pipeline has ended. No later frame closes the gap after its last one, and the next writer
+// knows only that it took over. A full spool can have kept the session from reading the camera.
+func (o *gapObserver) recordFinalGap() {
 	gap, videoEnd, blockedUntil := o.backpressureGap, o.reception.segmenter.getReceivedUntil(), o.reception.getState().lastBackpressure
 	if gap.Cause == cluster.CauseStorageUnavailable && blockedUntil.Sub(videoEnd) > cameraBufferDuration {
 		o.gaps.addFinalGap(cluster.Gap{Cause: gap.Cause, Message: gap.Message, End: blockedUntil, Node: o.env.Config.Name}, videoEnd)
+	} else if open, found := o.gaps.findUnpublishedGap(); found {
+		open.End = o.env.Clock.Now()
+		o.gaps.addFinalGap(open.Gap, open.videoEnd)
 	}
 }
 

@@ -14,6 +14,20 @@ type takeover struct {
 	cause       cluster.GapCause // of a gap after the predecessor's video, as far as the handover shows
 }
 
+// describeTakeover is called before the fence, with the result of waitForHandover. A predecessor has not failed if it was
+// healthy until it released the camera, or still answers and leaves as planned, even if it was too late to be awaited.
+func (o *gapObserver) describeTakeover(predecessor cluster.Node, cause cluster.GapCause) takeover {
+	move := o.assignment.getCamera().LastMove
+	progress := o.follower.getProgress(move.From)
+	isAnswering := progress.node != "" && !progress.isSilent
+	hasLeftInOrder := progress.isHealthy && (move.Reason.IsPlanned() || move.Reason.IsLateSession()) ||
+		!progress.hasStopped && move.Reason.IsPlanned()
+	if isAnswering && hasLeftInOrder && cmp.Or(predecessor.Name, move.From) == move.From {
+		cause = cluster.CauseDiscontinuity
+	}
+	return takeover{predecessor, cause}
+}
+
 // observeTakeover is called once this node's writer continues a log that ends at logEnd.
 func (o *gapObserver) observeTakeover(takeover takeover, logEnd clock.Time) {
 	o.gaps.attributeRefusal(takeover.cause)
@@ -55,9 +69,9 @@ func (o *gapObserver) listTakeoverObservations(predecessor string, hole clock.In
 	for _, own := range o.gaps.listGapsUntil(hole.End) {
 		observed := gapcause.Observation{Time: own.since, Gap: &own.Gap, Node: o.env.Config.Name}
 		switch lead := own.since.Sub(hole.Start); {
-		case own.Cause == cluster.CauseDiscontinuity && (!own.followsVideo || lead.Abs() > maxFrameInterval):
+		case own.Cause == cluster.CauseDiscontinuity && (!own.followsVideo() || lead.Abs() > maxFrameInterval):
 			continue // A refused session does not say why the predecessor stopped.
-		case own.followsVideo && lead <= maxFrameInterval: // Both sessions stopped together.
+		case own.followsVideo() && lead <= maxFrameInterval: // Both sessions stopped together.
 			observed.Time, own.IsConfirmed = hole.Start, true
 		case own.Cause.IsConnectionFailure() && o.hasLogEndedBeforeMove(hole.Start):
 			observed.Time, own.IsConfirmed = hole.Start, true

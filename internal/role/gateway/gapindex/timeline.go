@@ -181,6 +181,12 @@ func isContinuation(camera cluster.Camera, before, after *segment.Run) bool {
 	return next.IsPlanned && next.Owner != previous.Owner && after.First == 1
 }
 
+// followsRunningOwner reports whether run begins an epoch whose predecessor had not failed, unless by receiving late.
+func followsRunningOwner(camera cluster.Camera, run *segment.Run) bool {
+	epoch, _ := camera.GetEpoch(run.Epoch)
+	return run.First == 1 && (epoch.IsPlanned || epoch.MoveReason.IsLateSession())
+}
+
 // skipImports gives the remainder of a partly imported gap the writer's runs as its neighbors, so that
 // it keeps the cause of the whole gap. listedSince is the start of the first hole.
 func skipImports(camera cluster.Camera, runs []segment.Run, listedSince clock.Time, h hole) hole {
@@ -200,8 +206,12 @@ func skipImports(camera cluster.Camera, runs []segment.Run, listedSince clock.Ti
 	if after == nil && before != nil && h.after != nil {
 		after = predictNextRun(camera, before)
 	}
-	if before != nil && after != nil && isContinuation(camera, before, after) {
+	switch {
+	case before == nil || after == nil:
+	case isContinuation(camera, before, after):
 		h.before, h.after, h.importedLength = before, after, h.Start.Sub(before.End)
+	case followsRunningOwner(camera, after):
+		h.importedLength = h.Start.Sub(before.End)
 	}
 	return h
 }
