@@ -88,6 +88,20 @@ func TestImportFillsAHeldGapBetweenExpiredSegments(t *testing.T) {
 	})
 }
 
+func TestImportLeavesAGapBetweenTwoEpochsOnceLaterVideoHasExpired(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.startCapture(videolog.SenderConfig{}).recordSeconds(0, 1)
+		capture := c.startCapture(videolog.SenderConfig{})
+		capture.recordSeconds(5, 6, 7)
+		for _, record := range c.records {
+			record.ExpireSegments(toTime(7))
+		}
+		listing, err := capture.FetchGaps(t.Context(), cameraID, toInterval(0, 8), toTime(5))
+		require.NoError(t, err)
+		require.Empty(t, listing.Gaps)
+	})
+}
+
 func TestExpiryOfAnImportReportsNoLossInTheRestOfItsGap(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		capture := c.startCapture(videolog.SenderConfig{})

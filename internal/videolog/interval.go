@@ -13,13 +13,17 @@ func sortByStart[T any](items []T, getStart func(T) clock.Time) {
 }
 
 // listGaps returns the parts of interval in which c has neither a run nor a missing range. A range of deleted segments
-// spans the gaps between them, so it does not count within held, which is ordered and disjoint.
+// spans the gaps between them, so it does not count within held, which is ordered and disjoint. What precedes expired video has
+// expired too.
 func (c *Coverage) listGaps(interval clock.Interval, held []clock.Interval) []clock.Interval {
 	occupied := make([]clock.Interval, 0, len(c.Runs)+len(c.Missing))
 	for _, run := range c.Runs {
 		occupied = append(occupied, run.Interval())
 	}
 	for _, missing := range c.Missing {
+		if missing.Cause == cluster.CauseExpired {
+			missing.Start = 0
+		}
 		if missing.Cause == cluster.CauseExpired || missing.Cause == cluster.CauseDiskFull {
 			occupied = append(occupied, clock.SubtractIntervals(missing.Interval, held)...)
 		} else {

@@ -10,4 +10,5 @@ and a read by ID of the epoch's expired segments failed as lost, not as expired.
 
 **Why only if it ends before that deletion.** A run can count as expired while it is still stored. Its sequence would then also excuse held video on two silent members, which must be reported as unavailable.
 
-**Still open.** An eviction leaves no such run, so the same gap is still `data_lost` when `disk_full` deletes the import.
+**Eviction** had the same effect, since it left no such run. The store now keeps each epoch's last evicted run too, as further entries of the same file
+(`TestEvictionOfAnImportKeepsTheEvictedSequenceOfItsWriter`).

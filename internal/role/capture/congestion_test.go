@@ -43,17 +43,16 @@ func (c *testCluster) waitForOwnersVideo() {
 func TestGapsOfACongestedCameraKeepItsCauseAcrossMoves(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startRandomCluster(t, seed, random, ordinaryCamera)
-		reasons := []cluster.MoveReason{cluster.MoveDrain}
+		reasons := []cluster.MoveReason{cluster.MoveDrain, cluster.MoveDrain}
 		if seed%2 == 1 {
 			c.arePeersLate.Store(true)
-			reasons = append(reasons, cluster.MoveReceiveLate, cluster.MoveOwnerFailing)
+			reasons = []cluster.MoveReason{drawItem(random, cluster.MoveOwnerFailing, cluster.MoveDrain), cluster.MoveReceiveLate}
 		}
 		c.congestSessions(random, nodes, 20*time.Second)
-		for range 2 {
+		for index, next := range nodes[2:] {
 			time.Sleep(drawDuration(random, 8*time.Second))
 			c.waitForOwnersVideo()
-			next := c.drawOtherNode(random, nodes)
-			c.replaceOwner(next, c.runTrial(next, drawItem(random, reasons...), time.Minute))
+			c.replaceOwner(next, c.runTrial(next, reasons[index], time.Minute))
 		}
 		time.Sleep(40 * time.Second)
 		c.requireValidLog()

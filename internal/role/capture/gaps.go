@@ -9,7 +9,6 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
-	"github.com/faircam/faircam/internal/role/capture/join"
 )
 
 // maxClosedGapCount covers a minute of unwritten video with a gap in every second.
@@ -177,7 +176,7 @@ func (g *gapTracker) publishClosedGaps(logEnd clock.Time) {
 		g.state.since = max(g.state.since, logEnd)
 	}
 	for index, gap := range g.closed {
-		if !gap.isPublished && gap.since > logEnd {
+		if !gap.isPublished && logEnd < gap.since && gap.since < gap.End {
 			g.closed[index].isPublished = g.publish(newGapEvent(g.camera, gap.since, gap.Gap))
 		}
 	}
@@ -224,7 +223,7 @@ func (g *gapTracker) publishGapAfter(edge storedEdge) {
 		gap := &g.closed[index]
 		if gap.followsVideo() && gap.videoEnd == edge.sessionTime && (!gap.isPublished || gap.since != edge.logTime) {
 			observed := gap.Gap
-			observed.End = max(observed.End, edge.logTime.Add(join.MinGap))
+			observed.End = max(observed.End, edge.logTime+1) // An empty gap would count as withdrawn.
 			g.publishUnconditionally(newGapEvent(g.camera, edge.logTime, observed))
 			gap.since, gap.isPublished = edge.logTime, true
 		}

@@ -166,6 +166,9 @@ func (a *importAttempt) fitGap(ctx context.Context, interval clock.Interval) (_ 
 		return nil, err
 	}
 	gap.Next = run.leftNext
+	gap.IsRightDeleted = slices.ContainsFunc(a.listing.Missing, func(missing videolog.MissingRange) bool {
+		return missing.Start == gap.End
+	})
 	if gap.Right, truncatedAt, err = a.neighbors.readRight(ctx, a.listing.Runs, gap.End, &run); err != nil {
 		return nil, err
 	}

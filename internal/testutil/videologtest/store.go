@@ -164,9 +164,9 @@ func (m *Store) GetLastDeletion(camera string) (segment.Run, cluster.GapCause) {
 	return m.lastDeletions[camera], cluster.CauseExpired
 }
 
-// GetExpiredRun implements protocol.Store.
-func (m *Store) GetExpiredRun(camera string, epoch uint32) segment.Run {
+// GetDeletedSequence implements protocol.Store.
+func (m *Store) GetDeletedSequence(camera string, epoch uint32) uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.expiredRuns[logKey{camera, epoch}]
+	return m.expiredRuns[logKey{camera, epoch}].Last
 }

@@ -216,16 +216,16 @@ func AppendMissing(missing []MissingRange, interval, bounds clock.Interval, caus
 	return append(missing, MissingRange{Interval: clipped, Cause: cause})
 }
 
-// Merge returns the later last deletion of two answers to one request, with the higher ExpiredSequence.
+// Merge returns the later last deletion of two answers to one request, with the higher Sequence.
 func (h LastDeletion) Merge(other LastDeletion) LastDeletion {
 	if other.Run.End > h.Run.End {
 		h.Run, h.Cause = other.Run, other.Cause
 	}
-	h.ExpiredSequence = max(h.ExpiredSequence, other.ExpiredSequence)
+	h.Sequence = max(h.Sequence, other.Sequence)
 	return h
 }
 
 // Covers reports whether deletion has reached a segment that ends at or before end.
 func (h LastDeletion) Covers(epoch uint32, sequence uint64, end clock.Time) bool {
-	return h.Run.End != 0 && (h.Run.End >= end || h.ExpiredSequence >= sequence || h.Run.Epoch == epoch && h.Run.Last >= sequence)
+	return h.Run.End != 0 && (h.Run.End >= end || h.Sequence >= sequence || h.Run.Epoch == epoch && h.Run.Last >= sequence)
 }

@@ -219,9 +219,9 @@ func (r *Response) DescribeRefusal(node string) string {
 type LastDeletion struct {
 	Run   segment.Run      `cbor:"Run"`
 	Cause cluster.GapCause `cbor:"Cause"`
-	// ExpiredSequence is a sequence of the requested epoch that has expired and ends no later than Run, or zero. Run
+	// Sequence is one of the requested epoch that has expired or was evicted, and ends no later than Run, or zero. Run
 	// itself can belong to an import that lies in a gap of that epoch.
-	ExpiredSequence uint64 `cbor:"ExpiredSequence,omitzero"`
+	Sequence uint64 `cbor:"Sequence,omitzero"`
 }
 
 // Directory is a node's cached view of the control state.

@@ -32,8 +32,8 @@ type Store interface {
 	ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval, limit int) ([]segment.Run, error)
 	// GetLastDeletion returns the newest run of the camera that was deleted on purpose, and why.
 	GetLastDeletion(camera string) (segment.Run, cluster.GapCause)
-	// GetExpiredRun returns the last run of the epoch that is known to have expired, or zero.
-	GetExpiredRun(camera string, epoch uint32) segment.Run
+	// GetDeletedSequence returns LastDeletion.Sequence.
+	GetDeletedSequence(camera string, epoch uint32) uint64
 }
 
 // ReplicaConfig holds the dependencies of a Replica.

@@ -195,8 +195,6 @@ func (r *Replica) isAbsent(ctx context.Context, request Request) bool {
 
 func (r *Replica) getLastDeletion(camera string, epoch uint32) (deletion LastDeletion) {
 	deletion.Run, deletion.Cause = r.config.Store.GetLastDeletion(camera)
-	if expired := r.config.Store.GetExpiredRun(camera, epoch); expired.End <= deletion.Run.End {
-		deletion.ExpiredSequence = expired.Last
-	}
+	deletion.Sequence = r.config.Store.GetDeletedSequence(camera, epoch)
 	return deletion
 }

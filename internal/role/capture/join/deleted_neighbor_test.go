@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/faircam/faircam/internal/base/clock"
-	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // The video after the gap starts with keyframe 25, which its writer dated 3 ms later than the run does.
@@ -28,7 +27,11 @@ func TestImportEndsBeforeTheKeyframeOfADeletedNeighbor(t *testing.T) {
 	gap := Gap{Interval: clock.Interval{End: right[0].Latest}, Right: right}
 	require.Equal(t, keyframeIndex, Fit(gap, run).To)
 
-	gap.Right = nil
-	end := Fit(gap, run).To
-	knownbug.ExpectFailure(t, "import-before-deleted-video", func(t knownbug.T) { require.LessOrEqual(t, end, keyframeIndex) })
+	gap.Right, gap.IsRightDeleted = nil, true
+	require.Equal(t, keyframeIndex, Fit(gap, run).To)
+
+	for _, count := range []int{keyframeIndex - 1, keyframeIndex, keyframeIndex + 1} {
+		shortRun := Run{Frames: run.Frames[:count], End: getCaptureTime(count), Limit: count}
+		require.Equal(t, min(count, keyframeIndex), Fit(gap, shortRun).To, "a run of %d frames", count)
+	}
 }

@@ -92,6 +92,8 @@ type Gap struct {
 	// Next is the keyframe that followed the stored video in its writer's session, if that writer has reported one. Segments end at
 	// keyframes, so it is often the only frame that a successor has in common with that session.
 	Next Frame
+	// IsRightDeleted is true if the gap ends at stored video that has been evicted, has expired or is lost.
+	IsRightDeleted bool
 
 	// followsStep is set by RemoveClockSteps if the run cannot be contiguous with Left.
 	followsStep bool
@@ -171,7 +173,11 @@ func Fit(gap Gap, run Run) Placement {
 		placement.IsEndProved = end.Index <= run.Limit && end.Index < len(run.Frames)
 		return placement
 	}
-	for placement.To = placement.From; placement.To < run.Limit; placement.To++ {
+	limit := run.Limit
+	if gap.IsRightDeleted && len(gap.Right) == 0 {
+		limit = min(limit, run.findKeyframeAt(gap.End))
+	}
+	for placement.To = placement.From; placement.To < limit; placement.To++ {
 		next := run.Frames[placement.To]
 		// The frames from placement.From on follow gap.Left, even if they equal its keyframes.
 		if next.Latest >= gap.End.Add(-2*MinGap) ||
@@ -180,6 +186,20 @@ func Fit(gap Gap, run Run) Placement {
 		}
 	}
 	return placement
+}
+
+// findKeyframeAt returns the index of the keyframe that another session has dated t, or len(r.Frames). That is the last
+// one that may precede t, if r reaches beyond t or the two dates are within r's time error.
+func (r Run) findKeyframeAt(t clock.Time) int {
+	for index, frame := range slices.Backward(r.Frames) {
+		if frame.isKeyframe() && frame.Earliest <= t {
+			if r.Frames[len(r.Frames)-1].Earliest > t || frame.Latest.Add(frame.getTimeError()) >= t {
+				return index
+			}
+			break
+		}
+	}
+	return len(r.Frames)
 }
 
 // alignFrames returns the index in run of stored[0]. It tries the keyframes of stored in the order of candidates.

@@ -176,15 +176,14 @@ func isContinuation(camera cluster.Camera, before, after *segment.Run) bool {
 	if before.Epoch == after.Epoch {
 		return before.Last+1 == after.First
 	}
-	previous, _ := camera.GetEpoch(before.Epoch)
 	next, _ := camera.GetEpoch(after.Epoch)
-	return next.IsPlanned && next.Owner != previous.Owner && after.First == 1
+	return next.IsPlanned && after.First == 1
 }
 
-// followsRunningOwner reports whether run begins an epoch whose predecessor had not failed, unless by receiving late.
-func followsRunningOwner(camera cluster.Camera, run *segment.Run) bool {
+// followsLateSession reports whether run begins an epoch whose predecessor was running and received the camera late.
+func followsLateSession(camera cluster.Camera, run *segment.Run) bool {
 	epoch, _ := camera.GetEpoch(run.Epoch)
-	return run.First == 1 && (epoch.IsPlanned || epoch.MoveReason.IsLateSession())
+	return run.First == 1 && epoch.MoveReason.IsLateSession()
 }
 
 // skipImports gives the remainder of a partly imported gap the writer's runs as its neighbors, so that
@@ -210,7 +209,7 @@ func skipImports(camera cluster.Camera, runs []segment.Run, listedSince clock.Ti
 	case before == nil || after == nil:
 	case isContinuation(camera, before, after):
 		h.before, h.after, h.importedLength = before, after, h.Start.Sub(before.End)
-	case followsRunningOwner(camera, after):
+	case followsLateSession(camera, after):
 		h.importedLength = h.Start.Sub(before.End)
 	}
 	return h

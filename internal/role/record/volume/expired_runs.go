@@ -38,10 +38,31 @@ func (s *Store) AdoptExpiredRun(camera string, run segment.Run) {
 	}
 }
 
-// raiseExpiredRun is called under Store.mutex.
-func (s *Store) raiseExpiredRun(camera string, run segment.Run) {
-	if key := (streamKey{camera, run.Epoch}); run.Last > s.expiredRuns[key].Last {
-		s.expiredRuns[key] = run
+// GetDeletedSequence returns the last sequence of an epoch that has expired or was evicted here, and that ends no later than
+// the camera's last deletion, or zero. A run can count as expired while it is still stored.
+func (s *Store) GetDeletedSequence(camera string, epoch uint32) (sequence uint64) {
+	expired := s.GetExpiredRun(camera, epoch)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, run := range []segment.Run{expired, s.evictedRuns[streamKey{camera, epoch}]} {
+		if run.End <= s.deletionWatermarks[camera].End {
+			sequence = max(sequence, run.Last)
+		}
+	}
+	return sequence
+}
+
+// getLastRuns returns each epoch's last run that was deleted for cause. The caller holds Store.mutex, as for raiseLastRun.
+func (s *Store) getLastRuns(cause cluster.GapCause) map[streamKey]segment.Run {
+	if cause == cluster.CauseExpired {
+		return s.expiredRuns
+	}
+	return s.evictedRuns
+}
+
+func (s *Store) raiseLastRun(camera string, run segment.Run, cause cluster.GapCause) {
+	if key, runs := (streamKey{camera, run.Epoch}), s.getLastRuns(cause); run.Last > runs[key].Last {
+		runs[key] = run
 	}
 }
 

@@ -143,7 +143,7 @@ func (d *disk) replaceExtents(v *volume, trimmed []trimmedExtent, version policy
 	}
 	s.mutex.Lock()
 	for _, result := range trimmed {
-		s.raiseExpiredRun(result.original.stream.camera, result.lastOverdue.Run)
+		s.raiseLastRun(result.original.stream.camera, result.lastOverdue.Run, cluster.CauseExpired)
 	}
 	s.mutex.Unlock()
 	err := d.writeWatermarks(watermarks)

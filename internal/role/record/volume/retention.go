@@ -153,9 +153,7 @@ func (d *disk) computeWatermarks(deletions []deletion) map[string]deletionWaterm
 	for _, deleted := range deletions {
 		deleted.advanceWatermarks(watermarks)
 		for _, e := range deleted.volume.extents {
-			if deleted.cause == cluster.CauseExpired {
-				d.store.raiseExpiredRun(e.stream.camera, e.getRun())
-			}
+			d.store.raiseLastRun(e.stream.camera, e.getRun(), deleted.cause)
 		}
 	}
 	return watermarks

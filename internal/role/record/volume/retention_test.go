@@ -239,3 +239,22 @@ func TestFileSystemThatFillsFarBelowTheQuotaKeepsMostVideo(t *testing.T) {
 		f.requireWatermark("a", 220, cluster.CauseDiskFull)
 	})
 }
+
+// The import lies after sequence 1, so its eviction becomes the camera's last deletion.
+func TestEvictionOfAnImportKeepsTheEvictedSequenceOfItsWriter(t *testing.T) {
+	runWithStore(t, Options{QuotaBytes: 4 << 20}, func(t *testing.T, f *fixture) {
+		f.SetPolicy(Policy{Retention: time.Hour, UnexpiredEpochs: map[string][]uint32{"b": {testEpoch, testEpoch + 1}}})
+		imported := makeSegment("b", 2, 32_000)
+		imported.Epoch, imported.Sequence = testEpoch+1, 1
+		f.appendRange(1, 1, 32_000, "b")
+		require.NoError(t, <-startAppend(f.Store, imported))
+		require.Zero(t, f.GetDeletedSequence("b", testEpoch))
+		f.recordRange(1, 200, 32_000, "a")
+		for _, store := range []*fixture{f, f.reopenAfterCrash()} {
+			deleted, cause := store.GetLastDeletion("b")
+			require.Equal(t, cluster.CauseDiskFull, cause)
+			require.Equal(t, imported.Epoch, deleted.Epoch)
+			require.EqualValues(t, 1, store.GetDeletedSequence("b", testEpoch))
+		}
+	})
+}

@@ -40,6 +40,7 @@ type Store struct {
 	streams            map[streamKey]*stream
 	deletionWatermarks map[string]deletionWatermark
 	expiredRuns        map[streamKey]segment.Run
+	evictedRuns        map[streamKey]segment.Run
 	evictions          map[string]Eviction
 	// keyframeDistances has the longest GOP that findKeptTime has seen of each camera.
 	keyframeDistances map[string]time.Duration
@@ -76,6 +77,7 @@ func Open(options Options) (*Store, error) {
 		options: options, lossSignal: newSignal(), recordStoredSignal: newSignal(), tailCache: newTailCache(),
 		streams: map[streamKey]*stream{}, deletionWatermarks: map[string]deletionWatermark{}, routes: map[routeKey]*writer{},
 		evictions: map[string]Eviction{}, refusedAt: map[segmentKey]time.Time{}, expiredRuns: map[streamKey]segment.Run{},
+		evictedRuns:       map[streamKey]segment.Run{},
 		keyframeDistances: map[string]time.Duration{}, budgets: map[string]*budgetAccount{},
 	}
 	s.blockCache = newBlockCache(blockCacheBytes)

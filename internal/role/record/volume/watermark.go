@@ -20,6 +20,8 @@ const (
 	watermarkLifetime = 24 * time.Hour
 )
 
+var deletionCauses = []cluster.GapCause{cluster.CauseExpired, cluster.CauseDiskFull}
+
 // deletionWatermark is a camera's newest run that retention has deleted.
 type deletionWatermark struct {
 	segment.Run
@@ -45,9 +47,11 @@ func (s *Store) dropUnusedWatermarks(policy *Policy) {
 	maps.DeleteFunc(s.keyframeDistances, func(camera string, _ time.Duration) bool {
 		return policy.Weights != nil && policy.Weights[camera] == 0
 	})
-	maps.DeleteFunc(s.expiredRuns, func(key streamKey, _ segment.Run) bool {
-		return !slices.Contains(policy.UnexpiredEpochs[key.camera], key.epoch)
-	})
+	for _, cause := range deletionCauses {
+		maps.DeleteFunc(s.getLastRuns(cause), func(key streamKey, _ segment.Run) bool {
+			return !slices.Contains(policy.UnexpiredEpochs[key.camera], key.epoch)
+		})
+	}
 }
 
 // storedWatermark is an entry of the watermarks file.
@@ -61,18 +65,18 @@ func (s *Store) mergeWatermark(next storedWatermark) {
 	if next.End > s.deletionWatermarks[next.camera].End {
 		s.deletionWatermarks[next.camera] = next.deletionWatermark
 	}
-	if next.cause == cluster.CauseExpired {
-		s.raiseExpiredRun(next.camera, next.Run)
-	}
+	s.raiseLastRun(next.camera, next.Run, next.cause)
 }
 
-// writeWatermarks stores Store.expiredRuns and then watermarks.
+// writeWatermarks stores each epoch's last deleted runs and then watermarks.
 func (d *disk) writeWatermarks(watermarks map[string]deletionWatermark) error {
 	var entries []storedWatermark
 	d.store.mutex.Lock()
-	for key, run := range d.store.expiredRuns {
-		if run != watermarks[key.camera].Run {
-			entries = append(entries, storedWatermark{key.camera, deletionWatermark{run, cluster.CauseExpired}})
+	for _, cause := range deletionCauses {
+		for key, run := range d.store.getLastRuns(cause) {
+			if run != watermarks[key.camera].Run {
+				entries = append(entries, storedWatermark{key.camera, deletionWatermark{run, cause}})
+			}
 		}
 	}
 	d.hasUnstoredExpiredRuns = false
