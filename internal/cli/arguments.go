@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/term"
@@ -37,12 +38,15 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
+// getCommandTime makes equal durations before now, in different flags, the same time.
+var getCommandTime = sync.OnceValue(time.Now)
+
 // Time is a flag that accepts RFC 3339, a local date and time, "now", or a duration before now.
 type Time struct{ value time.Time }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *Time) UnmarshalText(text []byte) (err error) {
-	t.value, err = parseTime(strings.TrimSpace(string(text)), time.Now())
+	t.value, err = parseTime(strings.TrimSpace(string(text)), getCommandTime())
 	return err
 }
 

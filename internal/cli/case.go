@@ -6,12 +6,9 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
-	"mime"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"strconv"
-	"strings"
 
 	"github.com/cenkalti/backoff/v5"
 	"github.com/google/renameio/v2"
@@ -25,14 +22,12 @@ import (
 func (c *ExportCommand) exportCase(ctx context.Context, s *Session, query url.Values, key ed25519.PublicKey) error {
 	query.Set("camera", c.Camera)
 	download := resumableDownload{client: s.Client, path: "/case.zip", query: query, offsetParameter: "offset"}
-	path := strings.TrimSuffix(c.Output, ".zip") + ".zip"
+	var path string
 	var file *renameio.PendingFile
 	err := download.receiveAll(ctx, func(response *http.Response) (err error) {
 		if file == nil {
 			query.Set("end", cmp.Or(response.Header.Get(api.EndTimeHeader), query.Get("end")))
-			if _, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition")); c.isOutputDirectory() {
-				path = filepath.Join(c.Output, filepath.Base(parameters["filename"]))
-			}
+			path = c.chooseZipPath(response)
 			if file, err = c.createFile(path); err != nil {
 				return backoff.Permanent(err)
 			}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"mime"
 	"net/http"
 	"net/url"
 	"os"
@@ -34,6 +35,7 @@ const downloadBufferSize = 256 << 10
 type ExportCommand struct {
 	VideoRange `embed:""`
 	Output     string `short:"o" default:"." placeholder:"PATH" help:"MP4 file to write, or a directory for CAMERA_START.mp4. The manifest goes beside it. A case is one zip file."`
+	Masks      []Mask `name:"mask" sep:"none" placeholder:"X0,Y0,X1,Y1[@START/END]" help:"Cover this part of the picture, in 0..1 from the top left. Repeatable. The export is then one zip file."`
 	Force      bool   `help:"Overwrite existing files."`
 	Options    `embed:""`
 }
@@ -51,6 +53,9 @@ func (c *ExportCommand) Run(ctx context.Context, s *Session) error {
 		return err
 	}
 	query := apiclient.BuildRangeQuery(c.Start.value, c.getEnd())
+	if len(c.Masks) > 0 {
+		return c.exportMasked(ctx, s, query, key)
+	}
 	if strings.Contains(c.Camera, ",") {
 		return restartIfPartsDiffer(func() error { return c.exportCase(ctx, s, query, key) })
 	}
@@ -105,7 +110,7 @@ func (c *ExportCommand) exportCamera(ctx context.Context, s *Session, query url.
 		if progress == nil {
 			query.Set("end", cmp.Or(response.Header.Get(api.EndTimeHeader), query.Get("end")))
 			estimatedSize, _ := strconv.ParseInt(response.Header.Get(api.EstimatedSizeHeader), 10, 64)
-			progress = newDownloadProgress(estimatedSize)
+			progress = newDownloadProgress(estimatedSize, progressbar.OptionShowBytes(true), progressbar.OptionShowCount())
 		}
 		manifest, err = download.receiveParts(response, progress, openVideo)
 		return err
@@ -142,6 +147,13 @@ func (c *ExportCommand) chooseVideoPath(defaultName string) string {
 	return trimVideoSuffix(c.Output) + evidence.VideoSuffix
 }
 
+func (c *ExportCommand) chooseZipPath(response *http.Response) string {
+	if _, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition")); c.isOutputDirectory() {
+		return filepath.Join(c.Output, filepath.Base(parameters["filename"]))
+	}
+	return strings.TrimSuffix(c.Output, ".zip") + ".zip"
+}
+
 func (c *ExportCommand) createFile(path string) (*renameio.PendingFile, error) {
 	if _, err := os.Lstat(path); err == nil && !c.Force {
 		return nil, fmt.Errorf("%s exists: choose another --output, or add --force to overwrite it", path)
@@ -169,20 +181,24 @@ type downloadProgress struct {
 	receivedSize int64
 }
 
-func newDownloadProgress(estimatedSize int64) *downloadProgress {
+func newDownloadProgress(total int64, options ...progressbar.Option) *downloadProgress {
 	interval := 10 * time.Second // for a log file
 	if term.IsTerminal(int(os.Stderr.Fd())) {
 		interval = 100 * time.Millisecond
 	}
-	return &downloadProgress{bar: progressbar.NewOptions64(max(estimatedSize, 1),
+	return &downloadProgress{bar: progressbar.NewOptions64(max(total, 1), append(options,
 		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription("Exporting"), progressbar.OptionSetWidth(30),
-		progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionThrottle(interval))}
+		progressbar.OptionThrottle(interval))...)}
 }
 
 func (p *downloadProgress) Write(data []byte) (int, error) {
 	p.receivedSize += int64(len(data))
-	_ = p.bar.Set64(min(p.receivedSize, p.bar.GetMax64()-1)) // a failure to draw must not end the download
+	p.setPosition(p.receivedSize)
 	return len(data), nil
+}
+
+func (p *downloadProgress) setPosition(position int64) {
+	_ = p.bar.Set64(min(position, p.bar.GetMax64()-1)) // a failure to draw must not end the download
 }
 
 func (p *downloadProgress) finish(failure error) {

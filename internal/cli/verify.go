@@ -148,6 +148,12 @@ func printManifest(manifest evidence.Manifest) error {
 			" ", fmt.Sprintf("%s for %s: %s", formatValue(gap.Start), formatDuration(gap.End.Sub(gap.Start)), gap.Cause),
 		})
 	}
+	for _, mask := range manifest.Masks {
+		rows = append(rows, []any{"Masked", fmt.Sprintf("%s from %s to %s", mask.Region, formatValue(mask.Start), formatValue(mask.End))})
+	}
+	if len(manifest.Masks) > 0 {
+		rows = append(rows, []any{"Original", formatBytes(manifest.Original.Size) + ", SHA-256 " + manifest.Original.SHA256})
+	}
 	for _, video := range manifest.Unverified {
 		rows = append(rows, []any{"Unverified", fmt.Sprintf("%s for %s: the camera may have discarded frames, which damages pictures",
 			formatValue(video.Start), formatDuration(video.End.Sub(video.Start)))})

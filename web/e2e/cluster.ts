@@ -6,7 +6,8 @@ import { createServer, type AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { expect, vi } from 'vitest';
-import type { CameraSpec, Coverage, Page, Role } from '../src/api/types';
+import type { CameraSpec, Coverage, Page, Role, Timeline } from '../src/api/types';
+import { parseInterval, SECOND } from '../src/lib/time';
 
 export const EXECUTABLE = process.env.FAIRCAM_TEST_EXECUTABLE ?? join(import.meta.dirname, '../../bin/faircam');
 export const PASSWORD = 'correct horse';
@@ -104,6 +105,17 @@ export class TestCluster {
         recording: cameras.length,
         analyzed: cameras.length,
       });
+    }, STARTUP_TIMEOUT);
+  }
+
+  /** Returns a whole second from which durationMs are recorded without a gap. */
+  waitForVideo(camera: string, durationMs: number): Promise<number> {
+    return vi.waitFor(async () => {
+      const { recorded } = await this.requestJson<Timeline>('GET', `/cameras/${camera}/timeline`);
+      const { start, end } = parseInterval(recorded.at(-1) ?? { start: '', end: '' });
+      const wholeStart = Math.ceil(start / SECOND) * SECOND;
+      expect(end - wholeStart).toBeGreaterThan(durationMs);
+      return wholeStart;
     }, STARTUP_TIMEOUT);
   }
 

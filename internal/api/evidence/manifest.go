@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -30,7 +31,9 @@ const (
 )
 
 const (
-	format          = "faircam-evidence/1"
+	format = "faircam-evidence/1"
+	// maskedFormat keeps a verifier that cannot show masks from passing masked video as the camera's own.
+	maskedFormat    = "faircam-masked-evidence/1"
 	maxManifestSize = 256 << 20
 	trailerFormat   = "  \"signature\": \"%x\"\n}\n"
 )
@@ -45,6 +48,9 @@ type Manifest struct {
 	Site       string `json:"site"`
 	api.Interval
 	Video Video `json:"video"`
+	// Masks is set if Video was encoded again with them. Original is then the unmasked export of the same interval.
+	Masks    []api.Mask `json:"masks,omitempty"`
+	Original Video      `json:"original,omitzero"`
 	// Recorded is the video in the file.
 	Recorded []api.Interval `json:"recorded"`
 	Gaps     []Gap          `json:"gaps"`
@@ -76,6 +82,9 @@ type Gap struct {
 // of every byte before them.
 func SignManifest(manifest Manifest, key ed25519.PrivateKey) ([]byte, error) {
 	manifest.Format, manifest.KeyFingerprint = format, GetFingerprint(key.Public().(ed25519.PublicKey))
+	if len(manifest.Masks) > 0 {
+		manifest.Format = maskedFormat
+	}
 	return signDocument(manifest, key)
 }
 
@@ -90,14 +99,14 @@ func signDocument(manifest any, key ed25519.PrivateKey) ([]byte, error) {
 
 // OpenManifest returns the content of a manifest file if key signed exactly these bytes.
 func OpenManifest(data []byte, key ed25519.PublicKey) (manifest Manifest, err error) {
-	if err := verifyDocument(data, key, format); err != nil {
+	if err := verifyDocument(data, key, format, maskedFormat); err != nil {
 		return manifest, err
 	}
 	err = json.Unmarshal(data, &manifest)
 	return manifest, err
 }
 
-func verifyDocument(data []byte, key ed25519.PublicKey, format string) error {
+func verifyDocument(data []byte, key ed25519.PublicKey, formats ...string) error {
 	signedSize := max(len(data)-len(fmt.Sprintf(trailerFormat, make([]byte, ed25519.SignatureSize))), 0)
 	trailer := trailerPattern.FindSubmatch(data[signedSize:])
 	if trailer == nil {
@@ -114,8 +123,8 @@ func verifyDocument(data []byte, key ed25519.PublicKey, format string) error {
 		}
 		return errors.New("the manifest does not match its signature: it was changed after the export")
 	}
-	if decodeError != nil || manifest.Format != format {
-		return fmt.Errorf("the manifest has format %q, expected %q: use a newer faircam", manifest.Format, format)
+	if decodeError != nil || !slices.Contains(formats, manifest.Format) {
+		return fmt.Errorf("the manifest has format %q, expected %q: use a newer faircam", manifest.Format, formats[0])
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -58,18 +57,9 @@ type activityInput struct {
 }
 
 func parseRegion(text string) (activity.Grid, error) {
-	var corners []float64
-	for part := range strings.SplitSeq(cmp.Or(text, "0,0,1,1"), ",") {
-		value, err := strconv.ParseFloat(strings.TrimSpace(part), 64)
-		if err != nil || !(value >= 0 && value <= 1) {
-			return activity.Grid{}, newFieldProblem("query.region", text, fmt.Sprintf(
-				"%.32q is not a number in 0..1: give X0,Y0,X1,Y1 as shares of the picture, such as 0.25,0.5,0.75,1", part))
-		}
-		corners = append(corners, value)
-	}
-	if len(corners) != 4 || corners[0] >= corners[2] || corners[1] >= corners[3] {
-		return activity.Grid{}, newFieldProblem("query.region", text,
-			"give the top left and then the bottom right corner as X0,Y0,X1,Y1, such as 0.25,0.5,0.75,1")
+	corners, err := api.ParseRegion(cmp.Or(text, "0,0,1,1"))
+	if err != nil {
+		return activity.Grid{}, newFieldProblem("query.region", text, err.Error())
 	}
 	return activity.MakeGrid(detector.Box{corners[0], corners[1], corners[2] - corners[0], corners[3] - corners[1]}), nil
 }

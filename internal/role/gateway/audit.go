@@ -57,8 +57,9 @@ func (s *auditService) addRoutes(routes *router) {
 
 // relatedActions has the other routes to the same video, which a search for an action must not miss.
 var relatedActions = map[string][]string{
-	"export_evidence":     {"export_evidence_zip", "export_case"},
-	"export_evidence_zip": {"export_case"},
+	"export_evidence":     {"export_evidence_zip", "export_case", "export_masked", "export_masked_zip"},
+	"export_evidence_zip": {"export_case", "export_masked", "export_masked_zip"},
+	"export_masked":       {"export_masked_zip"},
 	"view_live":           {"view_live_stream"},
 }
 

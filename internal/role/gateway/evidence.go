@@ -162,10 +162,8 @@ func (s *playbackService) exportCamera(call *request, interval clock.Interval, s
 	}
 	content, err := s.library.WriteMP4(call, io.MultiWriter(video.SkipBytes(videoFile, videoOffset), digester),
 		call.camera.ID, interval, call.earliestVideoTime)
-	tailCause := evidence.CauseNotYetAcknowledged
-	if errors.Is(err, mp4mux.ErrCodecChanged) {
-		tailCause = evidence.CauseCodecChanged
-	} else if err != nil {
+	tailCause, err := getTailCause(err)
+	if err != nil {
 		return evidence.Manifest{}, err
 	}
 	manifest, err := s.buildManifest(call, interval, stored, content, tailCause)
@@ -173,6 +171,14 @@ func (s *playbackService) exportCamera(call *request, interval clock.Interval, s
 		File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std(),
 	}
 	return manifest, err
+}
+
+// getTailCause takes the error of WriteMP4. It returns why video after the file's end is missing, if the file is valid.
+func getTailCause(err error) (string, error) {
+	if errors.Is(err, mp4mux.ErrCodecChanged) {
+		return evidence.CauseCodecChanged, nil
+	}
+	return evidence.CauseNotYetAcknowledged, err
 }
 
 // estimateSize extrapolates the rate of the first segments of interval to all that is recorded of it.

@@ -32,6 +32,7 @@ type Config struct {
 	VideoStreamMbps   float64        `group:"Gateway" default:"1000" help:"Highest rate of one video download, in Mbit/s. 0 is unlimited."`
 	MaxVideoStreams   int            `group:"Gateway" default:"1024" help:"Most concurrent video responses."`
 	MaxEventStreams   int            `group:"Gateway" default:"4096" help:"Most concurrent event feed consumers."`
+	MaxMaskedExports  int            `group:"Gateway" default:"2" help:"Most concurrent masked exports. Each uses one core, at low priority."`
 	HubListen         string         `group:"Cells" placeholder:"HOST:PORT" help:"Address at which the hub calls this gateway of a cell. Default: the host of --listen, and its port plus 4."`
 	HubAdvertise      string         `group:"Cells" placeholder:"HOST:PORT" help:"Address at which the hub reaches --hub-listen. Default: --hub-listen."`
 	CellBacklogRate   float64        `group:"Cells" default:"200" help:"Most events a second that a hub copies from the backlogs of all cells. New alerts do not wait for it."`
@@ -49,6 +50,7 @@ func (c Config) checkLimits() error {
 		checkPositive("--api-max-connections", c.APIMaxConnections),
 		checkPositive("--max-video-streams", c.MaxVideoStreams),
 		checkPositive("--max-event-streams", c.MaxEventStreams),
+		checkPositive("--max-masked-exports", c.MaxMaskedExports),
 	)
 }
 

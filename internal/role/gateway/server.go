@@ -49,6 +49,7 @@ type server struct {
 	eventFeed *feedService
 
 	recordings *recordingIndex
+	playback   *playbackService
 	live       *liveService
 
 	monitor     *monitor.Cluster
@@ -155,14 +156,14 @@ func (s *server) buildRecordings() {
 	}
 	s.live.addRoutes(s.router)
 	servedVersions, _ := lru.New[versionKey, string](servedVersionCount) // fails only for a size below 1
-	playback := &playbackService{
+	s.playback = &playbackService{
 		env: s.env, control: s.control, reader: s.reader, library: library, auth: s.auth, authorizer: s.authorizer,
 		auditor: s.auditor, streams: s.streams, eventReader: s.eventReader, recordings: s.recordings, alerts: s.alerts,
-		live: s.live, servedVersions: servedVersions, proxy: s.proxy,
+		live: s.live, servedVersions: servedVersions, proxy: s.proxy, maskingSlots: make(chan struct{}, s.config.MaxMaskedExports),
 	}
-	playback.addRoutes(s.router)
-	playback.addArchiveRoutes(s.router)
-	playback.addBatchRoutes(s.router)
+	s.playback.addRoutes(s.router)
+	s.playback.addArchiveRoutes(s.router)
+	s.playback.addBatchRoutes(s.router)
 	(&holdService{
 		env: s.env, control: s.control, reader: s.reader, cameras: s.cameras, authorizer: s.authorizer, auditor: s.auditor,
 		lists: s.lists, proxy: s.proxy,

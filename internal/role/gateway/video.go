@@ -48,6 +48,7 @@ type playbackService struct {
 	live           *liveService
 	proxy          *cellProxy
 	servedVersions *lru.Cache[versionKey, string] // ETags of video.mp4
+	maskingSlots   chan struct{}
 }
 
 func (s *playbackService) addRoutes(routes *router) {
@@ -56,6 +57,7 @@ func (s *playbackService) addRoutes(routes *router) {
 	s.addCaseRoutes(routes)
 	s.addLinkRoutes(routes)
 	s.addEvidenceRoutes(routes)
+	s.addMaskedEvidenceRoutes(routes)
 	s.addAlertClipRoutes(routes)
 }
 

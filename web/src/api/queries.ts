@@ -106,7 +106,7 @@ export const queryStatusHistory = (start: number, points: number) =>
 /** Returns the URL of a camera's playlist or download. */
 export function buildMediaUrl(
   id: string,
-  file: 'video.m3u8' | 'video.mp4' | 'evidence.zip',
+  file: 'video.m3u8' | 'video.mp4' | 'evidence.zip' | 'masked-evidence',
   interval?: Interval,
 ): string {
   return buildUrl(encodePath`/cameras/${id}/${file}`, interval && encodeInterval(interval));

@@ -1,6 +1,7 @@
 import { useState } from 'preact/hooks';
 import { PRE_ROLL_MS } from '../alerts/playback-link';
 import { queryCamera } from '../api/queries';
+import { MaskPanel } from '../evidence/MaskPanel';
 import { SECOND } from '../lib/time';
 import { SearchPanel } from '../search/SearchPanel';
 import { getCameraTitle } from '../state/directory';
@@ -17,7 +18,7 @@ import { ZonePanel } from '../zones/ZonePanel';
 import { CameraDetails } from './CameraDetails';
 import type { Workspace } from './workspace';
 
-const TABS = ['events', 'search', 'zones', 'status'] as const;
+const TABS = ['events', 'search', 'masks', 'zones', 'status'] as const;
 const EVENT_ROW_HEIGHT = 48;
 
 interface InspectorProps {
@@ -35,6 +36,7 @@ export function Inspector({ workspace, track }: InspectorProps) {
       </div>
       {tab === 'events' && <EventList workspace={workspace} track={track} />}
       {tab === 'search' && <SearchPanel key={track.camera} workspace={workspace} camera={track.camera} />}
+      {tab === 'masks' && <MaskPanel workspace={workspace} camera={track.camera} />}
       {(tab === 'zones' || tab === 'status') && <CameraTab key={track.camera} track={track} tab={tab} />}
     </Panel>
   );

@@ -1,5 +1,6 @@
 import { Maximize, X } from 'lucide-preact';
 import { useEffect, useRef, useState } from 'preact/hooks';
+import { MaskOverlay } from '../evidence/MaskPanel';
 import { formatDateTime } from '../lib/format';
 import { isLiveSocketAvailable } from '../live/live-socket';
 import type { CameraPlayer } from '../player/camera-player';
@@ -48,6 +49,7 @@ export function VideoTile({ id, workspace, isFocused, onFocus, onClose }: VideoT
         <canvas ref={canvasRef} />
         <ZoneOverlay camera={id} />
         <RegionOverlay camera={id} />
+        <MaskOverlay workspace={workspace} camera={id} />
       </div>
       {player && <TileOverlay id={id} player={player} workspace={workspace} />}
       <PlaybackLabel playhead={workspace.playhead} />

@@ -1,5 +1,6 @@
 import { batch } from '@preact/signals';
 import { startTask } from '../lib/async';
+import type { Interval } from '../lib/time';
 import { CameraPlayer } from './camera-player';
 import type { Playhead } from './playhead';
 import { isWaiting } from './recording';
@@ -37,6 +38,14 @@ export class PlayerGroup {
     const player = this.findPlayer(camera);
     if (playhead.isLive.value && player?.state.value === 'ready') playhead.time.value = player.picture.time;
     playhead.setPaused(true);
+  }
+
+  /** Returns an interval that contains the playhead, and the exact capture time of the frame that camera shows. */
+  getShownInterval(camera: string): Interval {
+    const player = this.findPlayer(camera);
+    const time = this.playhead.time.value;
+    const times = player?.state.value === 'ready' ? [time, player.picture.time] : [time];
+    return { start: Math.floor(Math.min(...times)) - 1, end: Math.ceil(Math.max(...times)) + 1 };
   }
 
   /** Pauses, and moves by one frame of camera. */

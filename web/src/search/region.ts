@@ -1,7 +1,5 @@
 import { signal } from '@preact/signals';
-
-/** Left, top, right and bottom in 0..1. */
-export type Region = [number, number, number, number];
+import type { Region } from '../ui/BoxDrawing';
 
 export const WHOLE_PICTURE: Region = [0, 0, 1, 1];
 

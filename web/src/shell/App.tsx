@@ -9,6 +9,7 @@ import { CameraScreen } from '../camera/CameraScreen';
 import { ClusterScreen } from '../cluster/ClusterScreen';
 import { CoverageScreen } from '../coverage/CoverageScreen';
 import { HoldsScreen } from '../evidence/HoldsScreen';
+import { MaskedExports } from '../evidence/MaskedExports';
 import { startTask } from '../lib/async';
 import { WallScreen } from '../live/WallScreen';
 import { ReportsScreen } from '../reports/ReportsScreen';
@@ -51,6 +52,7 @@ function Console({ name, sites }: Session) {
       <TopBar />
       <ConnectionBanner />
       <FailureNotices />
+      <MaskedExports />
       <ScreenBoundary key={JSON.stringify([path, sites])} path={path} />
       <DialogOutlet />
     </>

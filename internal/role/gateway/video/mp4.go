@@ -26,7 +26,13 @@ func (c *Content) addChunk(chunk Chunk) {
 // mp4mux.ErrNoFrames, and writes nothing, when interval has no video. After mp4mux.ErrCodecChanged
 // the file is valid and has the returned content.
 func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
-	interval clock.Interval, earliest clock.Time) (content Content, err error) {
+	interval clock.Interval, earliest clock.Time) (Content, error) {
+	return l.WriteObservedMP4(ctx, output, camera, interval, earliest, func(media.Frame) error { return nil })
+}
+
+// WriteObservedMP4 is WriteMP4 that passes each frame to observe before it writes it.
+func (l *Library) WriteObservedMP4(ctx context.Context, output io.Writer, camera string,
+	interval clock.Interval, earliest clock.Time, observe func(media.Frame) error) (content Content, err error) {
 	if interval.Start >= interval.End {
 		return nil, mp4mux.ErrNoFrames
 	}
@@ -40,7 +46,11 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 			writer.MarkGap()
 		}
 		for _, frame := range chunk.Frames {
-			if err := writer.BorrowFrame(frame); err != nil {
+			err := observe(frame)
+			if err == nil {
+				err = writer.BorrowFrame(frame)
+			}
+			if err != nil {
 				return cmp.Or(writer.ReturnFrames(), err)
 			}
 		}
