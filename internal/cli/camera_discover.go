@@ -12,7 +12,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
-	"github.com/faircam/faircam/internal/cli/cameracsv"
+	"github.com/faircam/faircam/internal/api/cameracsv"
 )
 
 // maxIDLength leaves room for a sensor's number in an ID of 64 characters.

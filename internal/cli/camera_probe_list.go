@@ -15,7 +15,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
-	"github.com/faircam/faircam/internal/cli/cameracsv"
+	"github.com/faircam/faircam/internal/api/cameracsv"
 )
 
 const concurrentProbeCount = 64

@@ -18,7 +18,7 @@ import (
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
-	"github.com/faircam/faircam/internal/cli/cameracsv"
+	"github.com/faircam/faircam/internal/api/cameracsv"
 	"github.com/faircam/faircam/internal/cluster"
 )
 

@@ -185,3 +185,35 @@ test('the second click of a double click confirms no deletion', async () => {
   await getButton(page, 'Cancel').click();
   expect((await cluster.requestJson<Retention>('GET', '/retention')).retention_seconds).toBe(0);
 });
+
+test('an admin checks a CSV file, corrects the row that it names, and imports it', async () => {
+  const page = await openFragment('#/admin');
+  await getButton(page, 'Import').click();
+  const dialog = page.getByRole('dialog');
+  async function checkFile(priority: string) {
+    const rows = [
+      `ID;Site;Name;Main URL;Priority`,
+      `hall;Harbor;Entrée;${cluster.getStreamUrl('hall', 'main')};${priority}`,
+    ];
+    const buffer = Buffer.from(rows.join('\r\n'), 'latin1');
+    await dialog.getByLabel('CSV file').setInputFiles({ name: 'harbor.csv', mimeType: 'text/csv', buffer });
+    await getButton(dialog, 'Check').click();
+  }
+  await checkFile('urgent');
+  await dialog.getByText('line 2 is not utf-8 text').waitFor();
+  await dialog.getByLabel('Encoding').fill('windows-1252');
+  await getButton(dialog, 'Check').click();
+  await dialog.getByText('Row 2, priority, “urgent”').waitFor();
+  expect(await getButton(dialog, 'Import').count()).toBe(0);
+  await checkFile('high');
+  await dialog.getByText('Nothing has changed yet. The valid rows give 1 created').waitFor();
+  expect(await cluster.requestJson('GET', '/cameras?camera=hall')).toEqual({ items: [] });
+  await getButton(dialog, 'Import').click();
+  await page.getByRole('dialog', { name: 'Imported harbor.csv' }).waitFor();
+  await submitDialog(page, 'Close');
+  await page
+    .getByRole('row')
+    .filter({ hasText: /^hallHarborEntrée.*High/ })
+    .waitFor();
+  await cluster.requestJson('DELETE', '/cameras/hall');
+});

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/faircam/faircam/internal/api"
+	"github.com/faircam/faircam/internal/api/cameracsv"
 )
 
 // rootTypes bring the types of their fields with them.
@@ -22,6 +23,7 @@ var rootTypes = []any{
 	api.StatusSample{}, api.Timeline{}, api.Token{}, api.UnreachableVideo{}, api.User{},
 	api.Authorization{}, api.AuthorizationCode{}, api.Group{}, api.IdentityProvider{},
 	api.PTZCommand{}, api.PTZState{}, api.SubstreamSettings{},
+	cameracsv.ImportRequest{}, cameracsv.ImportResult{},
 }
 
 func main() {

@@ -54,6 +54,11 @@ func (c *Client) ListCameras(ctx context.Context) ([]api.Camera, error) {
 	return ListAll[api.Camera](ctx, c, "/cameras", nil)
 }
 
+// ListKnownCameras includes the removed cameras. At a hub, it names the cells that do not answer.
+func (c *Client) ListKnownCameras(ctx context.Context) (api.Page[api.Camera], error) {
+	return MergePages[api.Camera](ctx, c, "/cameras", url.Values{"include_removed": {"true"}, "partial": {"true"}})
+}
+
 // RemoveCamera stops recording a camera. Its video stays readable until it expires.
 func (c *Client) RemoveCamera(ctx context.Context, id string) error {
 	return c.Call(ctx, http.MethodDelete, BuildPath("cameras", id), nil, nil, nil)

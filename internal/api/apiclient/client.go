@@ -307,9 +307,20 @@ func ListAll[T any](ctx context.Context, c *Client, path string, query url.Value
 func MergePages[T any](ctx context.Context, c *Client, path string, query url.Values) (api.Page[T], error) {
 	pageQuery := url.Values{"limit": {fmt.Sprint(api.MaxPageSize)}}
 	maps.Copy(pageQuery, query)
+	return MergeFetchedPages(func(cursor string) (api.Page[T], error) {
+		if cursor != "" {
+			pageQuery.Set("cursor", cursor)
+		}
+		return Fetch[api.Page[T]](ctx, c, http.MethodGet, path, pageQuery, nil)
+	})
+}
+
+// MergeFetchedPages is MergePages for the pages of fetchPage, whose first cursor is empty.
+func MergeFetchedPages[T any](fetchPage func(cursor string) (api.Page[T], error)) (api.Page[T], error) {
+	cursor := ""
 	unite := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(append(a, b...)))) }
 	for merged := (api.Page[T]{Items: []T{}}); ; {
-		page, err := Fetch[api.Page[T]](ctx, c, http.MethodGet, path, pageQuery, nil)
+		page, err := fetchPage(cursor)
 		if err != nil {
 			return api.Page[T]{}, err
 		}
@@ -319,7 +330,7 @@ func MergePages[T any](ctx context.Context, c *Client, path string, query url.Va
 		if page.NextCursor == "" {
 			return merged, nil
 		}
-		pageQuery.Set("cursor", page.NextCursor)
+		cursor = page.NextCursor
 	}
 }
 

@@ -42,6 +42,7 @@ var expectedAccess = map[string]string{
 	"discover_devices":      "admin",
 	"probe_spec":            "admin",
 	"put_camera":            "admin",
+	"import_cameras":        "admin",
 	"put_cameras":           "admin",
 	"remove_camera":         "admin",
 	"release_hold":          "admin",

@@ -60,6 +60,7 @@ var relatedActions = map[string][]string{
 	"export_evidence":     {"export_evidence_zip", "export_case", "export_masked", "export_masked_zip"},
 	"export_evidence_zip": {"export_case", "export_masked", "export_masked_zip"},
 	"export_masked":       {"export_masked_zip"},
+	"put_cameras":         {"import_cameras"},
 	"view_live":           {"view_live_stream"},
 }
 

@@ -20,7 +20,10 @@ import (
 	"github.com/faircam/faircam/internal/role/gateway/monitor"
 )
 
-const logEndTimeout = 500 * time.Millisecond
+const (
+	listCamerasID = "list_cameras"
+	logEndTimeout = 500 * time.Millisecond
+)
 
 // cameraService serves the declarations of cameras, zones and sites.
 type cameraService struct {
@@ -42,6 +45,7 @@ type cameraService struct {
 func (s *cameraService) addRoutes(routes *router) {
 	s.addCameraRoutes(routes)
 	s.addAdmissionRoutes(routes)
+	s.addImportRoutes(routes)
 	s.addProbeRoutes(routes)
 	s.addDiscoveryRoutes(routes)
 	s.addZoneRoutes(routes)
@@ -50,7 +54,7 @@ func (s *cameraService) addRoutes(routes *router) {
 
 func (s *cameraService) addCameraRoutes(routes *router) {
 	addRoute(routes, route{
-		id: "list_cameras", method: http.MethodGet, path: "/cameras", role: auth.RoleViewer,
+		id: listCamerasID, method: http.MethodGet, path: "/cameras", role: auth.RoleViewer,
 		readsView: true,
 		summary:   "List cameras with their live state, ordered by ID",
 	}, s.listCameras)

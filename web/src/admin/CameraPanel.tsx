@@ -1,4 +1,4 @@
-import { Plus } from 'lucide-preact';
+import { Plus, Upload } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import { removeCamera } from '../api/commands';
 import { queryCamera } from '../api/queries';
@@ -16,6 +16,7 @@ import { Panel } from '../ui/Panel';
 import { Table, type Column } from '../ui/Table';
 import { useAction } from '../ui/use-action';
 import { CameraDialog } from './CameraDialog';
+import { ImportDialog } from './ImportDialog';
 
 const COLUMNS: Column<Camera>[] = [
   { title: 'ID', width: '1fr', render: ({ id }) => <a href={buildCameraLink([id])}>{id}</a> },
@@ -65,6 +66,9 @@ export function CameraPanel() {
   const toolbar = (
     <>
       <SearchBox label="Site or camera" value={search} onChange={setSearch} />
+      <Button icon={Upload} onClick={() => openDialog(<ImportDialog />)}>
+        Import
+      </Button>
       <Button icon={Plus} variant="primary" onClick={() => openDialog(<CameraDialog />)}>
         Add camera
       </Button>

@@ -7,6 +7,9 @@ export type Credentials =
   { token: string } | { authorization: api.AuthorizationCode } | { username: string; password: string };
 export type NodeAction = 'drain' | 'undrain' | 'decommission';
 
+/** Above the gateway's timeout. */
+const IMPORT_TIMEOUT_MS = 120_000;
+
 export interface Grant {
   role: api.Role;
   sites: string[];
@@ -35,6 +38,8 @@ const requireVersion = (etag?: string): Record<string, string> =>
 
 export const putCamera = (id: string, body: api.CameraSpec, etag?: string) =>
   requestJson<api.Camera>('PUT', encodePath`/cameras/${id}`, { body, headers: requireVersion(etag) });
+export const importCameras = (body: Partial<api.ImportRequest>) =>
+  requestJson<api.ImportResult>('POST', '/camera-imports', { body, timeoutMs: IMPORT_TIMEOUT_MS });
 export const putSite = (name: string, body: { time_zone: string; escalate_after_seconds?: number }) =>
   requestJson<api.Site>('PUT', encodePath`/sites/${name}`, { body });
 export const removeCamera = (id: string) => requestJson('DELETE', encodePath`/cameras/${id}`);

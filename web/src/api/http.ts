@@ -3,7 +3,7 @@ import { formatIdentifier, formatServerMessage } from '../lib/format';
 /** A proxy's path prefix, or empty. The scripts of the page and of its workers are in assets/ under it. */
 export const ROOT_PATH = import.meta.env.PROD ? new URL(import.meta.url).pathname.replace(/\/assets\/[^/]*$/, '') : '';
 const BASE_PATH = `${ROOT_PATH}/api/v1`;
-/** Above the longest timeout of the gateway, which is 30 s for a probe. */
+/** Above the gateway's timeout for a probe, which is 30 s. */
 const REQUEST_TIMEOUT_MS = 35_000;
 
 const NO_RESPONSE_MESSAGE = 'The gateway does not respond. Check the network connection.';
@@ -102,14 +102,15 @@ interface RequestOptions {
   body?: unknown;
   headers?: Record<string, string>;
   signal?: AbortSignal;
+  timeoutMs?: number;
 }
 
 export async function requestJson<Reply = undefined>(
   method: string,
   path: string,
-  { parameters, body, headers, signal }: RequestOptions = {},
+  { parameters, body, headers, signal, timeoutMs = REQUEST_TIMEOUT_MS }: RequestOptions = {},
 ): Promise<Reply> {
-  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const timeout = AbortSignal.timeout(timeoutMs);
   const response = await fetchResponse(buildUrl(path, parameters), {
     method,
     signal: signal ? AbortSignal.any([signal, timeout]) : timeout,

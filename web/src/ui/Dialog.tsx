@@ -9,6 +9,9 @@ import { useAction } from './use-action';
 const activeDialog = signal<VNode | null>(null);
 let openedCount = 0;
 
+/** The result of an onSubmit after which its dialog stays open. */
+export const KEEP_OPEN = Symbol();
+
 /** Shows dialog instead of the current one. It outlives the virtualized row that opened it. */
 export function openDialog(dialog: VNode): void {
   activeDialog.value = cloneElement(dialog, { key: ++openedCount }); // a new key discards the previous dialog's state
@@ -56,8 +59,8 @@ export function Dialog({
     event.preventDefault();
     const submittedDialog = activeDialog.value;
     action.run(title.replace(/\?$/, ''), async () => {
-      await onSubmit?.();
-      if (activeDialog.value === submittedDialog) closeDialog();
+      const result = await onSubmit?.();
+      if (result !== KEEP_OPEN && activeDialog.value === submittedDialog) closeDialog();
     });
   }
 

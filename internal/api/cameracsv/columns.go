@@ -1,4 +1,4 @@
-// Package cameracsv reads camera lists as spreadsheets save them, and writes them so that a
+// Package cameracsv reads camera lists as spreadsheets save them, imports them, and writes them so that a
 // spreadsheet evaluates no cell.
 package cameracsv
 
