@@ -45,10 +45,11 @@ func (s *feedService) addRoutes(routes *router) {
 
 type streamEventsInput struct {
 	CameraFilter
-	Type        string `query:"type" doc:"Separated by commas: alert, alert_update, escalation, segment, gap, health, analysis. Default: all except analysis."`
-	LastEventID string `header:"Last-Event-ID" doc:"The id of the last event received, from any gateway."`
-	Cursor      string `query:"cursor" doc:"Last-Event-ID for clients that cannot set a header. The header has precedence."`
-	State       bool   `query:"state" doc:"Also send a state event with complete, role and sites, at the start and at each change."`
+	Type         string `query:"type" doc:"Separated by commas: alert, alert_update, escalation, segment, gap, health, analysis. Default: all except analysis."`
+	OptionalType string `query:"optional_type" doc:"Further types, of which a gateway ignores those that its release lacks."`
+	LastEventID  string `header:"Last-Event-ID" doc:"The id of the last event received, from any gateway."`
+	Cursor       string `query:"cursor" doc:"Last-Event-ID for clients that cannot set a header. The header has precedence."`
+	State        bool   `query:"state" doc:"Also send a state event with complete, role and sites, at the start and at each change."`
 }
 
 func (s *feedService) streamEvents(call *request, input *streamEventsInput) error {
@@ -115,6 +116,11 @@ func parseEventTypes(call *request) ([]cluster.EventType, error) {
 	}
 	if len(types) == 0 {
 		return defaultEventTypes, nil
+	}
+	for _, eventType := range defaultEventTypes {
+		if slices.Contains(call.getQueryList("optional_type"), string(eventType)) && !slices.Contains(types, eventType) {
+			types = append(types, eventType)
+		}
 	}
 	return types, nil
 }

@@ -29,7 +29,10 @@ addEventListener('connect', (event) => {
   }
 });
 
-const stream = new EventStream(['alert', 'alert_update', 'escalation'], {
+// During a rolling upgrade, a gateway of the previous release would refuse the whole feed for a type that it lacks.
+const SELECTION = { type: 'alert,alert_update', optional_type: 'escalation' };
+
+const stream = new EventStream(SELECTION, {
   onConnect(isResumed) {
     initialMessages = [FRESH_CONNECTION];
     broadcastMessage({ state: 'connected', isResumed });

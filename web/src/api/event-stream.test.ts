@@ -20,7 +20,7 @@ async function startStream(resumeStatus: number) {
     return Promise.resolve(new Response(status === 200 ? stream : '{}', { status }));
   });
   const listener = { onConnect: vi.fn(), onEvent: vi.fn(), onDisconnect: vi.fn() };
-  new EventStream(['alert'], listener);
+  new EventStream({ type: 'alert' }, listener);
   async function sendAndWait(requestIndex: number, text: string, durationMs: number) {
     requests.at(requestIndex)?.body.enqueue(new TextEncoder().encode(text));
     await vi.advanceTimersByTimeAsync(durationMs);

@@ -31,10 +31,10 @@ export class EventStream {
   private disconnectTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
-    types: string[],
+    selection: { type: string; optional_type?: string },
     private readonly listener: StreamListener,
   ) {
-    this.url = buildUrl('/events', { type: types.join(','), state: true });
+    this.url = buildUrl('/events', { ...selection, state: true });
     this.restartTimers();
     void this.runConnection();
   }
