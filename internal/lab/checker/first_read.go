@@ -114,9 +114,9 @@ func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
 	buffer, release := o.acquireReadBuffer(false)
 	// The first gateway also sends the events, so it need not ask a segment's owner for its watermark.
 	var err error
-	buffer, _ = FetchReply(ctx, o.config.Gateways, func(ctx context.Context, client *apiclient.Client) ([]byte, error) {
+	_ = o.config.Gateways.readVideoFrom(ctx, 0, func(ctx context.Context, client *apiclient.Client) error {
 		buffer, err = client.ReadSegmentBatch(ctx, names, buffer, handleEntry)
-		return buffer, cmp.Or(err, entryError)
+		return cmp.Or(err, entryError)
 	})
 	release(buffer)
 	if err != nil {

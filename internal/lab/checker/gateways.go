@@ -2,6 +2,7 @@ package checker
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,8 +18,8 @@ const requestTimeout = 4 * time.Second
 type Gateways struct {
 	options apiclient.Options
 	clients []*apiclient.Client
-	// failedAt holds the Unix time in nanoseconds of each gateway's last failure.
-	failedAt []atomic.Int64
+	// failedAt and succeededAt hold the Unix time in nanoseconds of each gateway's last failure and last success.
+	failedAt, succeededAt []atomic.Int64
 }
 
 // NewGateways returns a client for options.URLs, in order of preference.
@@ -26,7 +27,9 @@ func NewGateways(options apiclient.Options) (*Gateways, error) {
 	if _, err := apiclient.New(options); err != nil {
 		return nil, err
 	}
-	g := &Gateways{options: options, failedAt: make([]atomic.Int64, len(options.URLs))}
+	g := &Gateways{
+		options: options, failedAt: make([]atomic.Int64, len(options.URLs)), succeededAt: make([]atomic.Int64, len(options.URLs)),
+	}
 	for _, url := range g.options.URLs {
 		options.URLs = []string{url}
 		client, err := apiclient.New(options)
@@ -56,9 +59,34 @@ func (g *Gateways) SendRequest(request func(*apiclient.Client) error) error {
 // SendRequestFrom is SendRequest with the order of preference rotated to start at firstIndex, modulo the gateway count.
 func (g *Gateways) SendRequestFrom(firstIndex int, request func(*apiclient.Client) error) error {
 	index := g.selectGateway(firstIndex)
-	err := request(g.clients[index])
+	return g.recordResult(index, request(g.clients[index]))
+}
+
+// readVideoFrom is SendRequestFrom for a read of segments. A read that exceeds requestTimeout sends later requests to
+// another gateway, but times out only once its gateway has completed no request for that long. The largest segments of a
+// slow gateway would otherwise be fetched and discarded until they expire (journal/checker-cost.md).
+func (g *Gateways) readVideoFrom(ctx context.Context, firstIndex int, read func(context.Context, *apiclient.Client) error) error {
+	index := g.selectGateway(firstIndex)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(requestTimeout, func() {
+		g.failedAt[index].Store(time.Now().UnixNano())
+		for ctx.Err() == nil {
+			if deadline := time.Unix(0, g.succeededAt[index].Load()).Add(requestTimeout); time.Now().Before(deadline) {
+				SleepUntil(ctx, deadline)
+			} else {
+				cancel(fmt.Errorf("the gateway completed no request in %v", requestTimeout))
+			}
+		}
+	}).Stop()
+	return g.recordResult(index, read(ctx, g.clients[index]))
+}
+
+func (g *Gateways) recordResult(index int, err error) error {
 	if err != nil {
 		g.failedAt[index].Store(time.Now().UnixNano())
+	} else {
+		g.succeededAt[index].Store(time.Now().UnixNano())
 	}
 	return err
 }

@@ -9,8 +9,7 @@ import (
 	"github.com/faircam/faircam/internal/media/segment"
 )
 
-// maxRangeSize bounds the bytes of one request. A busy gateway shares its rate among all read slots, and their
-// requests must still end within requestTimeout.
+// maxRangeSize bounds the bytes of one request, and so the time for which it keeps a read slot from first reads.
 const maxRangeSize = 1 << 20
 
 // takeRange splits off the first segments of unread, which is in order, that one request can read. They are contiguous,
@@ -52,15 +51,15 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 	o, unread := w.observer, slices.Clone(segments)
 	start, end := o.config.ClusterStart.Add(segments[0].Start), o.config.ClusterStart.Add(segments[len(segments)-1].End)
 	buffer, release := o.acquireReadBuffer(segments[0].isReread())
-	buffer, err := fetchReplyFrom(ctx, o.config.Gateways, w.gatewayIndex, func(ctx context.Context,
-		client *apiclient.Client) ([]byte, error) {
-		return client.ReadSegments(ctx, w.camera.ID, start, end, buffer, func(id string, body []byte) {
+	err := o.config.Gateways.readVideoFrom(ctx, w.gatewayIndex, func(ctx context.Context, client *apiclient.Client) (err error) {
+		buffer, err = client.ReadSegments(ctx, w.camera.ID, start, end, buffer, func(id string, body []byte) {
 			// The audits find a segment that no event has named.
 			if index := slices.IndexFunc(unread, func(tracked *trackedSegment) bool { return tracked.ID == id }); index >= 0 {
 				w.acceptBody(unread[index], body)
 				unread = slices.Delete(unread, index, index+1)
 			}
 		})
+		return err
 	})
 	release(buffer)
 	if err != nil && !isAbsence(err) {
@@ -82,9 +81,9 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 func (w *cameraWatcher) readSegment(ctx context.Context, tracked *trackedSegment) {
 	o := w.observer
 	buffer, release := o.acquireReadBuffer(tracked.isReread())
-	buffer, err := fetchReplyFrom(ctx, o.config.Gateways, w.gatewayIndex, func(ctx context.Context,
-		client *apiclient.Client) ([]byte, error) {
-		return client.ReadSegment(ctx, w.camera.ID, tracked.ID, buffer[:0])
+	err := o.config.Gateways.readVideoFrom(ctx, w.gatewayIndex, func(ctx context.Context, client *apiclient.Client) (err error) {
+		buffer, err = client.ReadSegment(ctx, w.camera.ID, tracked.ID, buffer[:0])
+		return err
 	})
 	defer release(buffer)
 	if err == nil {
