@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,11 +50,12 @@ type recordNode struct {
 	beforeRead func(sequence uint64)
 	// listError, if set, fails every listing.
 	listError error
+	listCount atomic.Int64
 }
 
 func (n *recordNode) ListRuns(ctx context.Context, camera string, epoch uint32, interval clock.Interval,
 	limit int) ([]segment.Run, error) {
-	if n.listError != nil {
+	if n.listCount.Add(1); n.listError != nil {
 		return nil, n.listError
 	}
 	return n.Store.ListRuns(ctx, camera, epoch, interval, limit)

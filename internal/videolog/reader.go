@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,6 +78,8 @@ type epochState struct {
 	// announced is the prefix that segment events have named. It has no Start, so listings cannot use it.
 	announced protocol.Watermark
 	source    string // the node that served the last segment
+	// holders had video of the interval of the last listing that asked every member.
+	holders []string
 }
 
 // NewReader returns a reader, which the caller closes.
@@ -110,6 +111,9 @@ func (r *Reader) mergeEpochState(key epochKey, update epochState) epochState {
 	if update.source != "" {
 		state.source = update.source
 	}
+	if len(update.holders) > 0 {
+		state.holders = update.holders
+	}
 	r.epochs.Add(key, state)
 	return state
 }
@@ -134,51 +138,8 @@ func (r *Reader) getCamera(ctx context.Context, id string, epoch uint32) (cluste
 	return camera, nil
 }
 
-type answer struct {
-	node string
-	protocol.Response
-}
-
-// queryNodes sends request to nodes. It passes each answer to accept, which returns the timeout for
-// the remaining nodes. A node's silence before the query counts toward its timeout, so that a paused
-// node delays only the first queries.
-func (r *Reader) queryNodes(ctx context.Context, nodes []string, request protocol.Request, timeout time.Duration,
-	accept func(answer) time.Duration) {
-	answers := make(chan answer, len(nodes))
-	for _, name := range nodes {
-		r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
-	}
-	startedAt, pending := time.Now(), slices.Clone(nodes)
-	for len(pending) > 0 && timeout > 0 {
-		silence := timeout
-		for _, name := range pending {
-			silence = min(silence, r.client.GetSilence(name, request.Kind))
-		}
-		select {
-		case received := <-answers:
-			pending = slices.DeleteFunc(pending, func(name string) bool { return name == received.node })
-			r.logRefusal(request.Camera, received.DescribeRefusal(received.node))
-			timeout = accept(received)
-		case <-time.After(max(timeout-max(silence, time.Since(startedAt)), computeMinTimeout(timeout))):
-			if len(answers) == 0 {
-				return
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 func (r *Reader) logRefusal(camera, refusal string) {
 	if refusal != "" {
 		r.logLimit.Do(func() { r.logger.Warn("a read of video failed on one node", "camera", camera, "error", refusal) })
 	}
-}
-
-// computeMinTimeout returns the part of timeout that remains for nodes that were already silent.
-func computeMinTimeout(timeout time.Duration) time.Duration {
-	if timeout == requiredAnswerTimeout {
-		return minRequiredAnswerTimeout
-	}
-	return timeout / silentTimeoutDivisor
 }

@@ -123,17 +123,24 @@ func (r *Reader) listEpochRuns(ctx context.Context, camera string, e visibleEpoc
 // listEpoch completes request as a KindList of e, and sends it to the members.
 func (r *Reader) listEpoch(ctx context.Context, e visibleEpoch, request protocol.Request) *protocol.Listing {
 	request.Kind, request.Epoch = protocol.KindList, e.epoch.Number
-	members := protocol.ListMembers(r.control, e.epoch)
-	listing := protocol.NewListing(request, e.epoch, e.bound, len(members))
+	members := r.chooseRecipients(request.Camera, e.epoch)
+	listing := protocol.NewListing(request, e.epoch, e.bound, len(members.first)+len(members.spares))
 	listing.Retention = r.getRetention(request.Camera)
-	var answered []string
-	r.queryNodes(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
+	var answered, holders []string
+	isSelected := func(run segment.Run) bool { return run.Interval().Overlaps(request.Interval) }
+	hasAskedAll := r.queryRecipients(ctx, members, request, requiredAnswerTimeout, func(received answer) time.Duration {
 		listing.AddResponse(received.node, received.Response)
+		if slices.ContainsFunc(received.PackedRuns, isSelected) || slices.ContainsFunc(received.CodedRuns, isSelected) {
+			holders = append(holders, received.node)
+		}
 		if answered = append(answered, received.node); r.listsForImports && !e.epoch.HasWriteQuorum(e.epoch.ListOtherMembers(answered)) {
 			return min(listingTimeouts[listing.GetProgress()], usefulAnswerTimeout)
 		}
 		return listingTimeouts[listing.GetProgress()]
 	})
+	if hasAskedAll && e.epoch.HasWriteQuorum(holders) {
+		r.mergeEpochState(epochKey{request.Camera, e.epoch.Number}, epochState{holders: holders})
+	}
 	if listing.NeedsDecodedList() {
 		request.Mode = protocol.ReadDecoded
 		return r.listEpoch(ctx, e, request)

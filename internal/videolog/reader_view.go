@@ -26,7 +26,7 @@ func (r *Reader) confirmView(ctx context.Context, camera cluster.Camera, e visib
 	isConfirmed bool) {
 	// Only control knows the seal of a fenced epoch or of an import.
 	isProvable := e.isExact && !e.isFenced && !e.epoch.Import
-	if isProvable && e.hasWriter && r.queryFences(ctx, protocol.ListMembers(r.control, e.epoch), camera.ID, e,
+	if isProvable && e.hasWriter && r.queryFences(ctx, r.chooseRecipients(camera.ID, e.epoch), camera.ID, e,
 		protocol.NewFenceQuery(e.epoch).AddResponse) {
 		return nil, true
 	}
@@ -53,7 +53,7 @@ func (r *Reader) excludeSuccessor(ctx context.Context, camera cluster.Camera, e 
 		return false
 	}
 	query := protocol.NewSuccessorQuery(records, camera.LastEpoch, e.epoch.Number != 0 && e.epoch.Seal == nil)
-	return r.queryFences(ctx, listNames(records), camera.ID, e, query.AddResponse)
+	return r.queryFences(ctx, recipients{first: listNames(records)}, camera.ID, e, query.AddResponse)
 }
 
 // admitBroadcast returns all record nodes, and whether broadcastRate allows a request to each.
@@ -68,12 +68,12 @@ func (r *Reader) admitBroadcast() (records []cluster.Node, isAdmitted bool) {
 }
 
 // queryFences asks nodes about the epoch of e until addResponse decides, and reports whether it confirms the view.
-func (r *Reader) queryFences(ctx context.Context, nodes []string, camera string, e visibleEpoch,
+func (r *Reader) queryFences(ctx context.Context, nodes recipients, camera string, e visibleEpoch,
 	addResponse func(string, protocol.Response) protocol.Verdict) bool {
 	verdict, request := protocol.Undecided, protocol.Request{
 		Kind: protocol.KindGetFence, Camera: camera, Epoch: e.epoch.Number,
 	}
-	r.queryNodes(ctx, nodes, request, usefulAnswerTimeout, func(received answer) time.Duration {
+	r.queryRecipients(ctx, nodes, request, usefulAnswerTimeout, func(received answer) time.Duration {
 		verdict = addResponse(received.node, received.Response)
 		if verdict != protocol.Undecided {
 			return 0
