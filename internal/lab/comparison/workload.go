@@ -67,9 +67,9 @@ func computeVideoSize(cameraCount int, duration time.Duration) float64 {
 	return float64(cameraCount) * meanBitrateMbps * 1e6 / 8 * duration.Seconds()
 }
 
-// computeDiskQuota returns a quota under which faircam keeps two copies of the measured interval.
+// computeDiskQuota returns a quota under which faircam keeps two copies of the whole run, as MediaMTX keeps its one.
 func (c *Command) computeDiskQuota(cameraCount int) int64 {
-	return int64(max(2*computeVideoSize(cameraCount, c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare,
+	return int64(max(2*computeVideoSize(cameraCount, c.WarmUp+c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare,
 		minDiskQuota))
 }
 
