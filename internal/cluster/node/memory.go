@@ -65,6 +65,8 @@ func readHeapSample() heapSample {
 type collectionPacer struct {
 	previous     heapSample
 	garbageBytes int64 // since the last collection
+	// scannableBytes is from the first sample after that collection. Later ones include the garbage, which is not scanned.
+	scannableBytes int64
 }
 
 // isCollectionDue reports whether the garbage is nearer to its limit now than it will be at the next
@@ -72,13 +74,16 @@ type collectionPacer struct {
 func (p *collectionPacer) isCollectionDue(sample heapSample) bool {
 	addedBytes := sample.totalGarbageBytes - p.previous.totalGarbageBytes
 	hasRuntimeCollected := sample.cycleCount != p.previous.cycleCount
+	if hasRuntimeCollected || p.garbageBytes == 0 {
+		p.scannableBytes = sample.scannableBytes
+	}
 	p.previous = sample
 	p.garbageBytes += addedBytes
 	if hasRuntimeCollected {
 		p.garbageBytes = 0
 		return false
 	}
-	scanLimit := min(sample.scannableBytes, max(largeHeapBytes, sample.scannableBytes/scannableBytesPerGarbageByte))
+	scanLimit := min(p.scannableBytes, max(largeHeapBytes, p.scannableBytes/scannableBytesPerGarbageByte))
 	if p.garbageBytes+addedBytes/2 < max(scanLimit, minGarbageBytes, sample.liveBytes/liveBytesPerGarbageByte) {
 		return false
 	}

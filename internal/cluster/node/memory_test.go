@@ -29,6 +29,16 @@ func TestGarbageLimitFollowsScannableMemory(t *testing.T) {
 	}
 }
 
+func TestGarbageDoesNotRaiseItsOwnLimit(t *testing.T) {
+	var pacer collectionPacer
+	sample := heapSample{scannableBytes: 20 << 20}
+	for !pacer.isCollectionDue(sample) {
+		sample.totalGarbageBytes += 1 << 20
+		sample.scannableBytes += 1 << 20
+	}
+	require.InDelta(t, 20, sample.totalGarbageBytes>>20, 1)
+}
+
 func TestCollectionByTheRuntimeResetsTheGarbage(t *testing.T) {
 	var pacer collectionPacer
 	require.False(t, pacer.isCollectionDue(heapSample{cycleCount: 1, totalGarbageBytes: 1 << 30}))
