@@ -147,14 +147,14 @@ func TestHedgedReadsReuseTheBuffersOfLateAnswers(t *testing.T) {
 				time.Sleep(15 * seekTime)
 			}
 		}
-		segments, initialBytes := c.listAllSegments(), bufferpool.GetNetGrowthBytes()
+		segments, initialBytes := c.listAllSegments(), bufferpool.GetUsedBytes()
 		for _, info := range segments {
 			stored, err := c.reader.ReadListedSegment(t.Context(), info)
 			require.NoError(t, err)
 			stored.Body.Release()
 		}
 		require.EqualValues(t, 2*scannedCount, diskReadCount.Load())
-		require.Less(t, bufferpool.GetNetGrowthBytes()-initialBytes, int64(segments[0].Size)*scannedCount/10)
+		require.Less(t, bufferpool.GetUsedBytes()-initialBytes, int64(segments[0].Size)*scannedCount/10)
 		time.Sleep(time.Minute) // The disks finish the abandoned reads.
 	})
 }

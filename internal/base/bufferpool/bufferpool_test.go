@@ -1,17 +1,21 @@
 package bufferpool
 
 import (
+	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestEachClassHasOneCapacityWithBoundedWaste(t *testing.T) {
 	capacities := map[int]int{}
-	for size := 0; size < 20<<20; size += 1 + size/999 {
+	for size := 0; size <= MaxSmallSize; size++ {
 		class, capacity := findClass(size)
 		require.GreaterOrEqual(t, capacity, size)
 		require.LessOrEqual(t, capacity, max(size, 1<<minSizeLog2)*5/4)
+		require.Less(t, class, classCount)
 		if previous, found := capacities[class]; found {
 			require.Equal(t, previous, capacity)
 		}
@@ -27,20 +31,29 @@ func TestBufferLivesUntilTheLastRelease(t *testing.T) {
 	require.Panics(t, buffer.Release)
 }
 
-func TestOnlyIdleBuffersAreDropped(t *testing.T) {
-	idle, busy := Get(1<<20), Get(1<<20)
-	idle.Release()
-	busy.Release()
-	DropIdleBuffers()
-	Get(1 << 20).Release()
-	DropIdleBuffers()
-	require.Same(t, busy, Get(1<<20))
-	require.NotSame(t, idle, Get(1<<20))
+func TestTruncationKeepsTheBytesAndReturnsTheRest(t *testing.T) {
+	for _, size := range []int{MaxSmallSize, 1 << 20} {
+		buffer := Get(size)
+		copy(buffer.Bytes, "frame")
+		buffer.Truncate(5)
+		require.Equal(t, "frame", string(buffer.Bytes))
+		require.LessOrEqual(t, len(buffer.storage), MaxSmallSize)
+		buffer.Release()
+	}
 }
 
-func TestIdleBufferServesARequestOfAtLeastHalfItsSize(t *testing.T) {
-	idle := Get(16 << 20)
-	idle.Release()
-	require.NotSame(t, idle, Get(8<<20))
-	require.Same(t, idle, Get(8<<20+1))
+func TestLeakedBufferIsRecordedAndItsBytesAreNotReused(t *testing.T) {
+	buffer := Get(slabSize)
+	leakedBytes, leakedSlab := buffer.Bytes, buffer.allocation.slab
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		largeMemory.mutex.Lock()
+		defer largeMemory.mutex.Unlock()
+		return leakedSlab.leakedBytes == slabSize
+	}, time.Minute, time.Millisecond)
+	DropIdleBuffers()
+	require.False(t, slices.Contains(largeMemory.slabs, leakedSlab))
+	next := Get(slabSize)
+	defer next.Release()
+	require.NotSame(t, &leakedBytes[0], &next.Bytes[0])
 }
