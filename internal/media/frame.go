@@ -8,6 +8,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 )
 
@@ -60,12 +61,26 @@ type Frame struct {
 	IsUnverified bool
 	// Data holds the camera's NAL units unchanged, each after a 4-byte big-endian length.
 	Data []byte
+	// Buffer, if it is not nil, holds exactly Data, which nobody changes. A receiver of the frame may retain it
+	// instead of copying Data. Whoever replaces Data resets Buffer.
+	Buffer *bufferpool.Buffer
 	// Parameters are the parameter sets in force for this frame. It is never nil.
 	Parameters *Parameters
 }
 
 // GetPresentationTime returns when the frame is shown.
 func (f Frame) GetPresentationTime() clock.Time { return f.Time.Add(f.PresentationOffset) }
+
+// RetainData returns the frame with a new reference to its Buffer, or else to a copy of Data.
+func (f Frame) RetainData() Frame {
+	if f.Buffer != nil {
+		f.Buffer.Retain()
+	} else {
+		f.Buffer = bufferpool.Copy(f.Data)
+		f.Data = f.Buffer.Bytes
+	}
+	return f
+}
 
 // AppendNALUnit appends nalUnit to data in the format of Frame.Data.
 func AppendNALUnit(data, nalUnit []byte) []byte {

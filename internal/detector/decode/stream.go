@@ -107,7 +107,7 @@ func (s *Stage) Open(options Options) *Stream {
 // Decode queues a copy of frame without blocking.
 func (s *Stream) Decode(frame media.Frame) {
 	buffer := bufferpool.Copy(frame.Data)
-	frame.Data = buffer.Bytes
+	frame.Data, frame.Buffer = buffer.Bytes, nil
 	s.stage.mutex.Lock()
 	defer s.stage.mutex.Unlock()
 	if s.stage.isUnavailable && s.isolated == nil && !s.isClosed {

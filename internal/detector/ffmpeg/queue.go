@@ -53,7 +53,7 @@ func (q *frameQueue) pushFrame(frame media.Frame) (skipReason string) {
 		return detector.SkipAwaitingKeyframe
 	}
 	buffer := bufferpool.Copy(frame.Data)
-	frame.Data = buffer.Bytes
+	frame.Data, frame.Buffer = buffer.Bytes, nil
 	q.frames, q.queuedSize = append(q.frames, queuedFrame{frame, buffer}), q.queuedSize+len(frame.Data)
 	presentation := frame.Time.Add(frame.PresentationOffset)
 	index, _ := slices.BinarySearch(q.inFlight, presentation)

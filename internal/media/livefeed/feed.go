@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/media"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 )
@@ -24,15 +23,12 @@ const (
 var totalGOPSize atomic.Int64
 
 // Frame is a media.Frame that holds one reference to its data.
-type Frame struct {
-	media.Frame
-	buffer *bufferpool.Buffer
-}
+type Frame struct{ media.Frame }
 
 // Release ends the use of the frame's data.
-func (f Frame) Release() { f.buffer.Release() }
+func (f Frame) Release() { f.Buffer.Release() }
 
-func (f Frame) retain() Frame { return Frame{f.Frame, f.buffer.Retain()} }
+func (f Frame) retain() Frame { return Frame{f.RetainData()} }
 
 // Feed is one stream. It is safe for concurrent use, and the zero value is ready.
 type Feed struct {
@@ -54,7 +50,7 @@ type Feed struct {
 // HasViewers reports whether the source should deliver each frame without delay.
 func (f *Feed) HasViewers() bool { return f.viewerCount.Load() > 0 }
 
-// Offer passes on the next frame in decode order, and never blocks. It copies frame.Data if that is needed.
+// Offer passes on the next frame in decode order, and never blocks. It retains or copies frame.Data if that is needed.
 func (f *Feed) Offer(frame media.Frame) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -71,9 +67,8 @@ func (f *Feed) Offer(frame media.Frame) {
 	if !f.isGOPComplete && len(f.viewers) == 0 {
 		return
 	}
-	shared := Frame{frame, bufferpool.Copy(frame.Data)}
+	shared := Frame{frame.RetainData()}
 	defer shared.Release()
-	shared.Data = shared.buffer.Bytes
 	if f.isGOPComplete {
 		f.gop, f.gopSize = append(f.gop, shared.retain()), f.gopSize+size
 		totalGOPSize.Add(size)

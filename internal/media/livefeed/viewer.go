@@ -46,9 +46,9 @@ func (v *Viewer) pushFrame(frame Frame, now time.Time) {
 		return
 	}
 	if followsGap && frame.Parameters.Codec == media.H265 {
-		frame.buffer = bufferpool.Copy(frame.Data)
+		frame.Buffer = bufferpool.Copy(frame.Data)
 		defer frame.Release()
-		frame.Data = frame.buffer.Bytes
+		frame.Data = frame.Buffer.Bytes
 		mp4mux.MarkBrokenLink(media.H265, frame.Data)
 	}
 	v.queue, v.queueSize = append(v.queue, queuedFrame{frame.retain(), now}), v.queueSize+len(frame.Data)

@@ -15,9 +15,10 @@ const builderChunkSize = 32 << 10
 // Builder assembles frames with equal Parameters into one segment. The zero value is ready, and a
 // Builder is reusable after Finish.
 type Builder struct {
-	chunks        []*bufferpool.Buffer
-	free          []byte // the unwritten end of the last chunk
-	scratch       []byte // for encoding the preamble and the frame headers
+	buffers       []*bufferpool.Buffer // chunks, and the buffers of frames
+	parts         [][]byte             // of the body, except for the written bytes of chunk
+	chunk         []byte               // its capacity is unwritten
+	scratch       []byte               // for encoding the preamble and the frame headers
 	size          int
 	firstKeyframe clock.Time
 	checksum      uint32
@@ -27,7 +28,7 @@ type Builder struct {
 // Size returns the body's current size in bytes, which is zero before the first frame.
 func (b *Builder) Size() int { return b.size }
 
-// AddFrame copies frame into the segment.
+// AddFrame appends frame to the segment. It retains frame.Buffer, or else copies frame.Data.
 func (b *Builder) AddFrame(frame media.Frame) {
 	b.scratch = b.scratch[:0]
 	if b.size == 0 {
@@ -35,23 +36,33 @@ func (b *Builder) AddFrame(frame media.Frame) {
 	}
 	b.scratch = appendFrameHeader(b.scratch, frame)
 	b.appendBytes(b.scratch)
-	b.appendBytes(frame.Data)
+	if frame.Buffer != nil {
+		b.countBytes(frame.Data)
+		b.buffers, b.parts = append(b.buffers, frame.Buffer.Retain()), append(b.parts, b.chunk, frame.Data)
+		b.chunk = b.chunk[len(b.chunk):]
+	} else {
+		b.appendBytes(frame.Data)
+	}
 	b.isUnverified = b.isUnverified || frame.IsUnverified
 	if frame.Keyframe && b.firstKeyframe == 0 {
 		b.firstKeyframe = frame.Time
 	}
 }
 
-func (b *Builder) appendBytes(data []byte) {
+func (b *Builder) countBytes(data []byte) {
 	b.size += len(data)
 	b.checksum = crc32.Update(b.checksum, castagnoli, data)
+}
+
+func (b *Builder) appendBytes(data []byte) {
+	b.countBytes(data)
 	for len(data) > 0 {
-		if len(b.free) == 0 {
-			chunk := bufferpool.Get(builderChunkSize)
-			b.chunks, b.free = append(b.chunks, chunk), chunk.Bytes
+		if len(b.chunk) == cap(b.chunk) {
+			added := bufferpool.Get(builderChunkSize)
+			b.buffers, b.parts, b.chunk = append(b.buffers, added), append(b.parts, b.chunk), added.Bytes[:0]
 		}
-		count := copy(b.free, data)
-		b.free, data = b.free[count:], data[count:]
+		count := min(len(data), cap(b.chunk)-len(b.chunk))
+		b.chunk, data = append(b.chunk, data[:count]...), data[count:]
 	}
 }
 
@@ -61,11 +72,16 @@ func (b *Builder) Finish(camera string, interval clock.Interval) Segment {
 		Camera: camera, Start: interval.Start, End: interval.End, FirstKeyframe: b.firstKeyframe,
 		Size: uint32(b.size), CRC32C: b.checksum, IsUnverified: b.isUnverified,
 	}}
-	for index, chunk := range b.chunks {
-		copy(result.Body.Bytes[index*builderChunkSize:], chunk.Bytes)
-		chunk.Release()
+	b.parts = append(b.parts, b.chunk)
+	offset := 0
+	for _, part := range b.parts {
+		offset += copy(result.Body.Bytes[offset:], part)
 	}
-	clear(b.chunks)
-	*b = Builder{chunks: b.chunks[:0], scratch: b.scratch}
+	for _, buffer := range b.buffers {
+		buffer.Release()
+	}
+	clear(b.buffers)
+	clear(b.parts)
+	*b = Builder{buffers: b.buffers[:0], parts: b.parts[:0], scratch: b.scratch}
 	return result
 }

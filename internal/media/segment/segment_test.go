@@ -88,6 +88,30 @@ func TestBuilderJoinsFramesAcrossChunks(t *testing.T) {
 	}
 }
 
+func TestBuilderRetainsTheBuffersOfFramesUntilItFinishes(t *testing.T) {
+	var builder Builder
+	var frames []media.Frame
+	parameters, initialBytes := &media.Parameters{Codec: media.H264}, bufferpool.GetUsedBytes()
+	for index, size := range []int{1 << 20, 100, 1 << 20, 1 << 20, builderChunkSize, 1 << 20} {
+		frames = append(frames, media.Frame{Parameters: parameters, Data: bytes.Repeat([]byte{byte(index)}, size)})
+		frame := frames[index]
+		if size == 1<<20 {
+			frame = frame.RetainData()
+		}
+		usedBytes := bufferpool.GetUsedBytes()
+		builder.AddFrame(frame)
+		frame.Buffer.Release()
+		require.Contains(t, []int64{0, builderChunkSize}, bufferpool.GetUsedBytes()-usedBytes)
+	}
+	built := builder.Finish("camera", clock.Interval{})
+	require.NoError(t, verifyChecksum(built))
+	parsed, err := ParseFrames(built.Body.Bytes)
+	require.NoError(t, err)
+	require.Equal(t, frames, parsed)
+	built.Body.Release()
+	require.Equal(t, initialBytes, bufferpool.GetUsedBytes())
+}
+
 func TestDecryptRejectsChangedSegments(t *testing.T) {
 	cipher, _ := NewCipher(make([]byte, KeySize))
 	for name, change := range map[string]func(*Segment){

@@ -111,7 +111,7 @@ var processStart = time.Now()
 // readMonotonicTime returns nanoseconds that fit in an atomic integer.
 func readMonotonicTime() int64 { return int64(time.Since(processStart)) }
 
-// Offer takes a substream frame. It never blocks and does not retain frame.Data.
+// Offer takes a substream frame. It never blocks, and retains frame.Buffer or copies frame.Data.
 func (l *Lane) Offer(frame media.Frame) {
 	l.hasKeyframe.CompareAndSwap(false, frame.Keyframe)
 	l.subParameters.Store(frame.Parameters)
@@ -125,7 +125,7 @@ func (l *Lane) Offer(frame media.Frame) {
 		l.pictures.Skip(skipTooLarge, 1)
 		return
 	}
-	data := bufferpool.Copy(frame.Data)
+	data := frame.RetainData().Buffer
 	l.dispatcher.mutex.Lock()
 	defer l.dispatcher.mutex.Unlock()
 	l.fillMailbox(analysisFrame{time: frame.Time, data: data}, time.Now())

@@ -97,7 +97,7 @@ func (d *Dater) AddFrame(frame media.Frame, followsHole bool) error {
 		return ErrEnded
 	}
 	d.isConfirmed = d.isConfirmed || frame.Time >= d.window.End
-	frame.Data = bytes.Clone(frame.Data)
+	frame.Data, frame.Buffer = bytes.Clone(frame.Data), nil
 	index, _ := slices.BinarySearch(d.times, frame.Time)
 	if d.queue, d.times = append(d.queue, frame), slices.Insert(d.times, index, frame.Time); len(d.queue) <= maxReorderDepth {
 		return nil

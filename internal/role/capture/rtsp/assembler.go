@@ -12,8 +12,8 @@ import (
 
 const (
 	nalLengthSize = 4
-	// A larger frame buffer returns to the pool after its frame.
-	retainedFrameCapacity = 40 << 10
+	// A larger frame buffer is passed on with its frame.
+	retainedFrameCapacity = bufferpool.MaxSmallSize
 	// The marker bit is trusted after this many consecutive frames had it on their last packet only.
 	initialMarkerProbation = 3
 	repeatMarkerProbation  = 4096
@@ -25,7 +25,8 @@ const (
 
 // accessUnit is a received frame before validation.
 type accessUnit struct {
-	data           []byte // in the format of media.Frame.Data
+	data           []byte             // in the format of media.Frame.Data
+	buffer         *bufferpool.Buffer // media.Frame.Buffer
 	timestamp      uint32
 	arrival        clock.Time
 	corrupt        bool // malformed, incomplete or above media.MaxFrameSize; data is unusable
@@ -217,9 +218,13 @@ func (a *assembler) finishUnit() {
 	if a.marked {
 		a.markerProbation = max(a.markerProbation-1, 0)
 	}
+	if cap(a.unit.data) > retainedFrameCapacity {
+		a.buffer.Truncate(len(a.unit.data))
+		a.unit.data, a.unit.buffer = a.buffer.Bytes, a.buffer
+	}
 	a.handleUnit(&a.unit)
 	a.largestSize = max(a.largestSize-a.largestSize/1024, len(a.unit.data))
-	if cap(a.unit.data) > retainedFrameCapacity {
+	if a.unit.buffer != nil {
 		a.releaseBuffer()
 	}
 	a.unit = accessUnit{data: a.unit.data[:0], timestamp: a.timestamp, arrival: a.arrival}

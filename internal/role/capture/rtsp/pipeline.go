@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"hash/crc32"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media"
@@ -22,7 +21,7 @@ const (
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// FrameHandler receives whole frames in decode order. frame.Data is valid only during the call.
+// FrameHandler receives whole frames in decode order. frame.Data is valid only during the call, unless it retains frame.Buffer.
 // lossBefore is empty unless frames are missing before this one. While it blocks, the socket is not read.
 type FrameHandler func(frame media.Frame, lossBefore cluster.GapCause) error
 
@@ -31,8 +30,7 @@ type pendingFrame struct {
 	position mediaclock.Position
 	// brokenBy is set when frames that this one may refer to are missing.
 	brokenBy cluster.GapCause
-	isFirst  bool               // of the session's valid frames
-	buffer   *bufferpool.Buffer // owns frame.Data while the frame is buffered
+	isFirst  bool // of the session's valid frames
 }
 
 // pipeline turns access units into timed, decodable frames.
@@ -114,6 +112,9 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 	pending := pendingFrame{position: position, brokenBy: p.brokenBy, isFirst: p.validCount == 0, frame: media.Frame{
 		Keyframe: keyframe, IsUnverified: p.isUnverified, Data: data, Parameters: p.parameters.current,
 	}}
+	if len(data) > 0 && &data[0] == &unit.data[0] {
+		pending.frame.Buffer = unit.buffer
+	}
 	p.brokenBy = ""
 	p.validCount++
 	p.resolveLookahead(&pending)
@@ -131,8 +132,7 @@ func (p *pipeline) handleUnit(unit *accessUnit) {
 func (p *pipeline) canDeliver() bool { return p.timing.IsAnchored() && p.lookahead == noLookahead }
 
 func (p *pipeline) bufferFrame(pending pendingFrame) {
-	pending.buffer = bufferpool.Copy(pending.frame.Data)
-	pending.frame.Data = pending.buffer.Bytes
+	pending.frame = pending.frame.RetainData()
 	p.buffered = append(p.buffered, pending)
 	p.bufferedSize += len(pending.frame.Data)
 	if p.bufferedSize > maxBufferedSize || len(p.buffered) > maxBufferedFrameCount {
@@ -152,7 +152,7 @@ func (p *pipeline) deliverBufferedFrames() {
 	for index := range p.buffered {
 		p.timing.ForceAnchor()
 		p.deliverFrame(&p.buffered[index])
-		p.buffered[index].buffer.Release()
+		p.buffered[index].frame.Buffer.Release()
 	}
 	p.buffered, p.bufferedSize, p.lookahead = nil, 0, noLookahead
 }

@@ -53,7 +53,7 @@ func Probe(ctx context.Context, options Options) (StreamInfo, error) {
 		if frameCount == 0 {
 			format := bitstream.ParseFormat(frame.Parameters.Codec, frame.Parameters.SPS)
 			info = StreamInfo{Codec: frame.Parameters.Codec, Width: format.Width, Height: format.Height, Keyframe: frame}
-			info.Keyframe.Data = bytes.Clone(frame.Data)
+			info.Keyframe.Data, info.Keyframe.Buffer = bytes.Clone(frame.Data), nil
 		} else {
 			elapsed := frame.Time.Sub(info.Keyframe.Time)
 			info.FramesPerSecond = float64(frameCount) / elapsed.Seconds()

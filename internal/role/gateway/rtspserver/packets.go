@@ -56,7 +56,7 @@ func (p *packetizer) encodeFrame(frame media.Frame) ([]byte, error) {
 		return nil, fmt.Errorf("the camera switched from %v to %v", p.codec, frame.Parameters.Codec)
 	}
 	if frame.Keyframe {
-		frame.Data = bitstream.AppendSelfContained(nil, frame)
+		frame.Data, frame.Buffer = bitstream.AppendSelfContained(nil, frame), nil
 	}
 	packets, err := p.encoder.Encode(slices.Collect(media.NALUnits(frame.Data)))
 	if err != nil {
