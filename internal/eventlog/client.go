@@ -24,6 +24,8 @@ const (
 	// transitionTimeout is how long a call is repeated while members change their version or catch up.
 	transitionTimeout = 2 * time.Second
 	maxReportedErrors = 4
+	// maxLateWriteCount bounds the writes to one member that continue after their quorum.
+	maxLateWriteCount = 128
 )
 
 var (
@@ -41,11 +43,13 @@ type Client struct {
 	mutex sync.Mutex
 	// learnedGroup is the newest group that a member has sent. It can be ahead of the view while control is down.
 	learnedGroup cluster.EventGroup
+	// writeCounts has the unfinished writes to each address.
+	writeCounts map[string]int
 }
 
 // NewClient returns a client with its own connections.
 func NewClient(client *rpc.Client, membership Membership) *Client {
-	return &Client{client: client.Clone(), snapshotClient: client.Clone(), membership: membership}
+	return &Client{client: client.Clone(), snapshotClient: client.Clone(), membership: membership, writeCounts: map[string]int{}}
 }
 
 // Close ends the client's connections.
@@ -164,19 +168,38 @@ func (c *Client) repeatWhileTransient(ctx context.Context, attempt func(cluster.
 
 // Write returns nil once records are stored. After an error they may be on some members.
 func (c *Client) Write(ctx context.Context, records []Record) error {
+	writeContext, cancel := context.WithCancel(ctx)
+	defer cancel()
 	return c.repeatWhileTransient(ctx, func(group cluster.EventGroup) error {
 		request := WriteRequest{GroupVersion: group.Version, Records: records}
 		// Only a quorum of version zero is larger. Any two of its machines suffice.
 		members := group.ListMembers()
 		members = members[:min(len(members), 2*cluster.MaxEventGroupSize)]
 		return c.callMembers(ctx, members, group.IsStored, func(address string) error {
-			// The members beyond the quorum complete their writes too, which saves them copying the events.
-			callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), WriteTimeout)
-			defer cancel()
-			_, err := WriteMethod.Call(callContext, c.client, address, request)
-			return err
+			return c.writeMember(writeContext, address, request)
 		})
 	})
+}
+
+// writeMember outlasts ctx, which saves a member beyond the quorum copying the events, unless that member is far behind.
+func (c *Client) writeMember(ctx context.Context, address string, request WriteRequest) error {
+	if c.addWriteCount(address, 1) <= maxLateWriteCount {
+		ctx = context.WithoutCancel(ctx)
+	}
+	defer c.addWriteCount(address, -1)
+	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
+	defer cancel()
+	_, err := WriteMethod.Call(ctx, c.client, address, request)
+	return err
+}
+
+func (c *Client) addWriteCount(address string, change int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writeCounts[address] += change; c.writeCounts[address] == 0 {
+		delete(c.writeCounts, address)
+	}
+	return c.writeCounts[address]
 }
 
 // readQuorum returns the responses of a read quorum, or what it received and ErrIncomplete.
