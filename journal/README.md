@@ -155,6 +155,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 ## Tests
 
 - [Independent audit](audit.md)
+- [The exact conditions of the longer known issues](known-issue-conditions.md)
 - [A cheaper checker, and evaluation in the shards](checker-cost.md)
 - [The checker](checker.md)
 - [CI in 15 minutes](ci-duration.md)
