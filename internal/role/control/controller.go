@@ -122,8 +122,11 @@ func (c *controller) listMaintenanceSteps() []func() {
 	steps := []func(){c.maintainMembers, c.maintainDiskSpace, c.maintainExpiry}
 	if c.store.hasPendingWork || time.Since(c.lastScan) >= scanInterval {
 		c.store.hasPendingWork, c.lastScan = false, time.Now()
-		steps = append(steps, c.members.deleteRemovedNodes, c.epochs.reassignOrphanedEpochs, c.scanNodesets,
-			func() { c.metrics.publishStatus(c.reporter.buildStatus()) })
+		steps = append(steps, c.members.deleteRemovedNodes, c.epochs.reassignOrphanedEpochs)
+		if !c.recovery.mayLackEpochs() { // Otherwise no epoch opens.
+			steps = append(steps, c.nodesets.listScanSteps()...)
+		}
+		steps = append(steps, c.publishStatus)
 	}
 	return append(steps, c.store.deleteExpiredReceipts, c.stage.deleteExpiredUploads)
 }
@@ -150,9 +153,4 @@ func (c *controller) maintainExpiry() {
 	}
 }
 
-// scanNodesets is the only step that visits every camera in an idle cluster.
-func (c *controller) scanNodesets() {
-	if !c.recovery.mayLackEpochs() { // Otherwise no epoch opens.
-		c.nodesets.markOutdatedNodesets()
-	}
-}
+func (c *controller) publishStatus() { c.metrics.publishStatus(c.reporter.buildStatus()) }

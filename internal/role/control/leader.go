@@ -89,6 +89,7 @@ func (l *leader) stop() {
 	l.cancel()
 	l.group.Wait()
 	l.metrics.publishStatus(nil)
+	l.replica.restorePlannerIndex()
 }
 
 func (l *leader) submitRequest(ctx context.Context, request *controlclient.Request) controlclient.Response {
@@ -173,11 +174,10 @@ func (l *leader) runMaintenance(ctx context.Context) error {
 // waitForClock first tells the monitor which machines to wait for. A replica that has just started may still be empty.
 func (l *leader) waitForClock(ctx context.Context) error {
 	if !l.monitor.isClockMeasured() {
-		loaded, err := l.readState(ctx)
-		if err != nil {
+		if err := l.waitForReplica(ctx); err != nil {
 			return err
 		}
-		l.monitor.setStoredNodes(loaded.nodes)
+		l.monitor.setStoredNodes(l.replica.published.Load().nodes)
 	}
 	select {
 	case <-l.monitor.clockChosen:
@@ -187,19 +187,18 @@ func (l *leader) waitForClock(ctx context.Context) error {
 	}
 }
 
-// readState returns a copy of the committed state, and sets headerRevision.
-func (l *leader) readState(ctx context.Context) (loaded state, err error) {
+// waitForReplica sets headerRevision, and returns once the replica has the committed state.
+func (l *leader) waitForReplica(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	if l.headerRevision, err = l.replica.member.GetModRevision(ctx, headerKey); err != nil {
-		return loaded, err
+		return err
 	}
-	return l.replica.cloneState(ctx, l.headerRevision)
+	return l.replica.waitForRevision(ctx, l.headerRevision)
 }
 
 func (l *leader) loadState(ctx context.Context) error {
-	loaded, err := l.readState(ctx)
-	if err != nil {
+	if err := l.waitForReplica(ctx); err != nil {
 		return err
 	}
 	if err := l.replica.member.ClearSpaceAlarms(ctx); err != nil {
@@ -208,7 +207,7 @@ func (l *leader) loadState(ctx context.Context) error {
 	config := l.config
 	l.unsharedCameraIDs = map[string]struct{}{}
 	config.controlGeneration = l.manager.GetGeneration().Number
-	l.controller = newController(loaded, config, l.monitor, l.metrics, l.replica.member.ListMembers)
+	l.controller = newController(l.replica.takeState(), config, l.monitor, l.metrics, l.replica.member.ListMembers)
 	l.controller.auditor.fetchInventories = newInventoryFetcher(ctx, l.env.Client)
 	if authority := l.env.Credentials.Authority; authority != nil {
 		l.controller.access.setAccessKey([]byte(authority.Root.PrivateKey))

@@ -217,11 +217,7 @@ func (b *stepBenchmark) runWriterSteps(machineCount, epochCount int) {
 		b.changeNodeState(fmt.Sprint(cluster.RoleRecord, "-", machinesPerRack+index), cluster.NodeDecommissioning)
 	}
 	b.runPhase("decommissioned rack", 3*time.Second)
-	b.measureStep("election", func() {
-		loaded, err := b.replica.cloneState(b.t.Context(), 0)
-		require.NoError(b.t, err)
-		b.electLeader(loaded)
-	})
+	b.measureStep("election", func() { b.electLeader(b.replica.takeState()) })
 }
 
 // measureViews reports the CPU time of all threads, without the encoding of the messages.

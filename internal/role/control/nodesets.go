@@ -2,7 +2,6 @@ package control
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,8 +18,8 @@ const (
 	// These bound the epochs that one scan marks as outdated, because of a member and for balance.
 	maxRenewals          = 200
 	maxBalancingRenewals = 20
-	// maxProposals bounds the nodesets that one scan computes for each of those purposes, and thereby the time for which it
-	// delays a failover. The order of a map's iteration gives the next scan other cameras.
+	// maxProposals bounds the nodesets that one scan computes for each of those purposes, and thereby the time for which a
+	// step delays a failover. The order of a map's iteration gives the next scan other cameras.
 	maxProposals = 500
 )
 
@@ -34,39 +33,6 @@ type nodesetPolicy struct {
 
 	// oneDomainUntil is set by checkStalledDomain.
 	oneDomainUntil time.Time
-}
-
-// markOutdatedNodesets asks writers for a new epoch where it would have a better nodeset, or would even out
-// the load of the record nodes.
-func (p *nodesetPolicy) markOutdatedNodesets() {
-	usable := p.listUsableRecordNodes()
-	for _, name := range p.findNodesWithOldestVideo() {
-		usable[name] = new(*usable[name])
-		usable[name].Capacity.IsFull = false
-	}
-	best := rateNodeset(slices.Collect(maps.Keys(usable)), usable)
-	best.memberCount, best.pairCount = min(best.memberCount, p.config.NodesetSize),
-		min(best.memberCount, cluster.WriteCopyCount)
-	isStable := p.areRecordNodesStable()
-	canSpan := isStable && !p.isOneDomainAllowed() && placement.CountDomains(p.store.getLayout().ListWritableNodes()) > 1
-	markedCount, pendingCount, remainingProposals := 0, 0, maxProposals
-	isOneDomainAllowed := p.isOneDomainAllowed()
-	for _, camera := range p.store.cameras {
-		epoch, exists := camera.GetLatestEpoch()
-		switch {
-		case !exists || epoch.Seal != nil || camera.RemovedAt != 0:
-		case epoch.Outdated:
-			pendingCount++
-		case p.needsPlainEpoch(camera, &epoch), epoch.Domains != nil && isOneDomainAllowed,
-			markedCount < maxRenewals && (p.hasBetterNodeset(camera, &epoch, usable, best, &remainingProposals) ||
-				canSpan && p.needsSpanningEpoch(&epoch) || isStable && p.needsOtherCode(camera, &epoch, &remainingProposals)):
-			p.markOutdated(camera.ID, epoch.Number)
-			markedCount++
-		}
-	}
-	if markedCount == 0 && pendingCount < maxRenewals && isStable && (pendingCount > 0 || !p.rebalanceGroups()) {
-		p.rebalanceNodesets()
-	}
 }
 
 // listUsableRecordNodes returns the writable record nodes, and the active ones that may be restarting.

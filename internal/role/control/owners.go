@@ -34,16 +34,25 @@ type ownerAssigner struct {
 }
 
 func newPlannerState(loaded *state) *planner.State {
-	plannerState := planner.NewState()
+	plannerState := loaded.plannerIndex
+	if loaded.plannerIndex = nil; plannerState == nil {
+		plannerState = newPlannerIndex(loaded.cameras)
+	}
 	for _, node := range loaded.nodes { // The layout omits removed nodes, whose failure only the planner can detect.
 		if node.Role == cluster.RoleCapture {
 			plannerState.SetNode(node)
 		}
 	}
-	for _, camera := range loaded.cameras {
-		plannerState.SetCamera(camera)
-	}
 	return plannerState
+}
+
+// newPlannerIndex returns a state with cameras and without nodes.
+func newPlannerIndex(cameras map[string]*cluster.Camera) *planner.State {
+	index := planner.NewState()
+	for _, camera := range cameras {
+		index.SetCamera(camera)
+	}
+	return index
 }
 
 // runPlanner stores the planner's verdicts on the capture nodes and its changes to the cameras.

@@ -14,6 +14,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/control/consensus"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 // replica is the committed state as the local etcd member has applied it, and the watches it serves.
@@ -41,6 +42,8 @@ type replica struct {
 	cameraIndex  cameraIndex
 	// load follows the cameras, so that an election does not have to sum them all.
 	load *placement.Load
+	// plannerIndex follows them for the same reason. It is nil while a leader on this node has it.
+	plannerIndex *planner.State
 
 	// watchersMutex is separate, so that a new watch does not wait for the snapshots of the others.
 	watchersMutex sync.Mutex
@@ -59,7 +62,7 @@ func newReplica(member *consensus.Member, revocations *rpc.Revocations, stopped 
 	r := &replica{
 		member: member, revocations: revocations, stopped: stopped, state: newState(),
 		updated: make(chan struct{}), loaded: make(chan struct{}), load: placement.NewLoad(), watchers: map[string][]*watcher{},
-		updateSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)),
+		updateSlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)), plannerIndex: planner.NewState(),
 	}
 	r.recordSnapshotSlots = make(chan struct{}, cap(r.updateSlots)/2)
 	r.published.Store(&publishedState{topology: placement.NewTopology(nil)})
@@ -84,23 +87,37 @@ func (r *replica) listControlAddresses(areRemoved bool) (addresses []string) {
 	return addresses
 }
 
-// cloneState waits until the replica has applied etcdRevision, and returns a copy of its state.
-func (r *replica) cloneState(ctx context.Context, etcdRevision int64) (state, error) {
+// waitForRevision returns once the replica has applied etcdRevision.
+func (r *replica) waitForRevision(ctx context.Context, etcdRevision int64) error {
 	for {
 		r.mutex.RLock()
-		if r.etcdRevision >= etcdRevision {
-			defer r.mutex.RUnlock()
-			copied := r.state.clone()
-			copied.summedLoad = r.load.Clone()
-			return copied, nil
-		}
-		updated := r.updated
+		isApplied, updated := r.etcdRevision >= etcdRevision, r.updated
 		r.mutex.RUnlock()
+		if isApplied {
+			return nil
+		}
 		select {
 		case <-updated:
 		case <-ctx.Done():
-			return state{}, ctx.Err()
+			return ctx.Err()
 		}
+	}
+}
+
+// takeState returns a copy of the state for a leader, which calls restorePlannerIndex when it stops.
+func (r *replica) takeState() state {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	copied := r.state.clone()
+	copied.summedLoad, copied.plannerIndex, r.plannerIndex = r.load.Clone(), r.plannerIndex, nil
+	return copied
+}
+
+func (r *replica) restorePlannerIndex() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.plannerIndex == nil {
+		r.plannerIndex = newPlannerIndex(r.state.cameras)
 	}
 }
 
@@ -177,6 +194,9 @@ func (r *replica) applyChanges(changes consensus.Changes) error {
 	for id, previous := range previousCameras {
 		r.cameraIndex.replaceCamera(previous, r.state.cameras[id])
 		r.load.ReplaceCamera(previous, r.state.cameras[id])
+		if r.plannerIndex != nil {
+			r.plannerIndex.FollowCamera(id, r.state.cameras[id])
+		}
 		if len(r.watchers) == 0 {
 			continue
 		}

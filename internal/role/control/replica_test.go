@@ -76,8 +76,10 @@ func TestReplicaGivesANewLeaderTheLoadOfItsCameras(t *testing.T) {
 		for range 2 { // The first time is the start of the process.
 			require.NoError(t, r.applyChanges(consensus.Changes{Entries: h.listEntries()}))
 			require.True(t, concurrency.IsClosed(r.loaded))
-			loaded, err := r.cloneState(t.Context(), 0)
-			require.NoError(t, err)
+			loaded := r.takeState()
+			require.NotNil(t, loaded.plannerIndex)
+			require.Nil(t, r.takeState().plannerIndex, "a leader that reloads the state has changed the index")
+			r.restorePlannerIndex()
 			require.Equal(t, h.store.cameras, loaded.cameras)
 			require.Equal(t, newStateStore(h.store.clone(), h.clock).load, loaded.summedLoad)
 			for _, camera := range loaded.cameras { // The replica's load must not follow the leader's.

@@ -16,6 +16,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster/controlclient"
 	"github.com/faircam/faircam/internal/role/control/consensus"
 	"github.com/faircam/faircam/internal/role/control/placement"
+	"github.com/faircam/faircam/internal/role/control/planner"
 )
 
 // An etcd key is a prefix and an object's ID. A value is a format version and the object in CBOR. The header's is the
@@ -90,6 +91,8 @@ type state struct {
 	addedFields map[string]addedFields            // by camera ID
 	// summedLoad, unless nil, is the load of cameras. newStateStore takes it.
 	summedLoad *placement.Load
+	// plannerIndex, unless nil, is newPlannerIndex of cameras. newPlannerState takes it.
+	plannerIndex *planner.State
 }
 
 func newState() state {
