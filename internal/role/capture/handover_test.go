@@ -266,6 +266,24 @@ func TestLateOwnerWhoseLogAdvancesFinishesItsVideoWithoutAnImport(t *testing.T) 
 	})
 }
 
+func TestLateOwnerThatMissesAPollFinishesItsVideoWithoutAnImport(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(5 * time.Second)
+		c.setLatencies(latencies{sync: 1700 * time.Millisecond})
+		time.Sleep(3500 * time.Millisecond)
+		move := c.runTrial(nodes[1], cluster.MoveStorageLate, time.Minute)
+		nodes[0].replyDelay.Store(int64(2 * writerPollTimeout))
+		time.Sleep(writerPollTimeout + writerPollInterval)
+		c.moveCamera("capture-1", "", move)
+		nodes[0].replyDelay.Store(0)
+		time.Sleep(10 * time.Second)
+		c.requireEveryFrame(c.getFrameIndex() - 100)
+		require.Len(t, c.getCamera().Epochs, 2)
+	})
+}
+
 func TestOwnerWhoseSegmentsQueueForItsUplinkIsAwaitedForALimitedTime(t *testing.T) {
 	for _, transferTime := range []time.Duration{2 * time.Second, 30 * time.Second} {
 		clocktest.Run(t, func(t *testing.T) {

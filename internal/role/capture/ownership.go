@@ -125,7 +125,8 @@ func (o *ownership) decideHandover(start, now clock.Time) cluster.GapCause {
 	name, found := o.assignment.findPredecessor()
 	peer, _ := o.control.GetNode(name)
 	move, progress, firstKeyframe := o.assignment.getCamera().LastMove, o.follower.getProgress(name), o.reception.getStreamingSince()
-	isAdvancing := !progress.isSilent && (progress.waitsForUplink || now.Sub(progress.advancedAt) <= o.getMaxWriterLag())
+	// One missed poll is no evidence against a predecessor that lacks CPU.
+	isAdvancing := progress.waitsForUplink && !progress.isSilent || now.Sub(progress.advancedAt) <= o.getMaxSuccessorWait()
 	// A predecessor that closes its session for a planned move is storing its last segment, which a fence would cancel.
 	isClosing := move.ClosesFirst && move.Reason.IsPlanned() && now.Sub(move.Time) < handoverTimeout
 	switch {
@@ -138,7 +139,7 @@ func (o *ownership) decideHandover(start, now clock.Time) cluster.GapCause {
 	case o.follower.hasOverlap() && !o.isProofPending(progress, now.Sub(start)) && !o.isAnalysisPending(move, now.Sub(start)):
 		return cluster.CauseDiscontinuity
 	case firstKeyframe != 0:
-		if now.Sub(max(progress.acknowledgedUntil, firstKeyframe)) > o.getMaxWriterLag() {
+		if now.Sub(progress.acknowledgedUntil) > o.getMaxWriterLag() && now.Sub(firstKeyframe) > o.getMaxSuccessorWait() {
 			return cluster.CauseCaptureFailover
 		}
 		if progress.acknowledgedUntil != 0 && now.Sub(progress.acknowledgedUntil) > handoverTimeout {
@@ -149,6 +150,12 @@ func (o *ownership) decideHandover(start, now clock.Time) cluster.GapCause {
 		return cluster.CauseDiscontinuity // The camera may accept this node only after the fence.
 	}
 	return ""
+}
+
+// getMaxSuccessorWait returns for how long a successor's video waits for a late predecessor. The rest of the promised
+// recording lag is for a slow seal and the first write. An import of the predecessor's last segment would exceed it.
+func (o *ownership) getMaxSuccessorWait() time.Duration {
+	return o.getMaxWriterLag() + 2*cluster.MaxTimelyDelay
 }
 
 // isProofPending reports whether the predecessor's contiguous video is still too short to show that a common keyframe
