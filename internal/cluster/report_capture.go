@@ -28,6 +28,8 @@ type CaptureReport struct {
 	// for lack of one (package cpupressure).
 	CPUWait      time.Duration `cbor:"CPUWait,omitempty"`
 	ShedFraction float64       `cbor:"ShedFraction,omitempty"`
+	// StolenShare is the part of the CPU time that the machine has recently asked for and its hypervisor has withheld.
+	StolenShare float64 `cbor:"StolenShare,omitempty"`
 	// SlowRecordNodes are the record nodes that this node avoids.
 	SlowRecordNodes []string `cbor:"SlowRecordNodes"`
 	// UnreachableRecordNodes refuse this node's connections or have not answered for 900 ms.

@@ -164,6 +164,7 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 	workers.Go(func() { shared.encoder.run(workerContext) })
 	workers.Go(func() { shared.spool.run(workerContext) })
 	workers.Go(func() { cameras.shedder.monitor.Run(workerContext) })
+	workers.Go(func() { cameras.shedder.steal.Run(workerContext) })
 	workers.Go(func() { shared.saveRunTime(workerContext) })
 	workers.Go(func() { declareDecodingCost(workerContext, control, shared.dispatcher, capacity) })
 

@@ -29,6 +29,7 @@ const (
 // The leader learns of both, and starts no trial on the node. Only the supervisor's goroutine uses governor.
 type loadShedder struct {
 	monitor  cpupressure.Monitor
+	steal    cpupressure.StealMonitor
 	governor cpupressure.Governor
 }
 
@@ -73,7 +74,7 @@ func (s *supervisor) shedLoad(pipelines []*pipeline, report *cluster.CaptureRepo
 			})
 		}
 	}
-	report.CPUWait = s.shedder.monitor.GetMeanWait()
+	report.CPUWait, report.StolenShare = s.shedder.monitor.GetMeanWait(), s.shedder.steal.GetStolenShare()
 	isBehind := isRecordingBehind(cameras, report.CPUWait, now)
 	s.importer.isLiveVideoLate.Store(isBehind)
 	headroom := s.shedder.governor.UpdateHeadroom(time.Now(), report.CPUWait, isBehind || s.encoder.areSetupsStarved())

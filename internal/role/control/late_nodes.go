@@ -47,8 +47,8 @@ func (o *ownerAssigner) logLateNodes(reports map[string]planner.Report) {
 			o.logger.Info("capture node is late", "capture_node", name, "camera_count", report.Capture.CameraCount,
 				"late_count", len(receiveDelays), "receive_delay_ms", summarizeDelays(receiveDelays),
 				"storage_wait_ms", summarizeDelays(storageWaits), "cpu_wait_ms", report.Capture.CPUWait.Milliseconds(),
-				"shed_fraction", report.Capture.ShedFraction, "lacks_detector", lacksDetector,
-				"heartbeat_gap_ms", max(report.EchoGap, report.Silence).Milliseconds())
+				"stolen_share", report.Capture.StolenShare, "shed_fraction", report.Capture.ShedFraction,
+				"lacks_detector", lacksDetector, "heartbeat_gap_ms", max(report.EchoGap, report.Silence).Milliseconds())
 		}
 	}
 }

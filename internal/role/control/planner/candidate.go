@@ -126,7 +126,7 @@ func (s *State) chooseNode(c *camera, parameters search) (best *node) {
 			continue
 		}
 		nodeRank := n.getRankFor(c)
-		if !parameters.isPlanned && parameters.hasBudget == nil && !s.hasDrainBudget(n) {
+		if !parameters.isPlanned && parameters.hasBudget == nil && n.estimateSetupTime() > evacuationTrialsPerSlot {
 			nodeRank = max(nodeRank, rankUnproven) // Without a budget, the only healthy node would queue every session setup.
 		}
 		if nodeRank < bestRank {
@@ -149,23 +149,25 @@ func (p search) prefers(a, b *node) bool {
 	if !p.isPlanned && a.estimateSetupTime() != b.estimateSetupTime() {
 		return a.estimateSetupTime() < b.estimateSetupTime()
 	}
-	return a.utilization < b.utilization
+	return a.scaleLoad(a.utilization) < b.scaleLoad(b.utilization)
 }
 
 // estimateSetupTime returns when the node would finish one more session setup, in setups of the median node's slot.
+// The time that a slow machine loses on its own cameras comes first, so it gets more only once its peers are as loaded.
 func (n *node) estimateSetupTime() float64 {
-	return float64(n.evacuationTrialCount+n.singleTrialCount+1) * max(n.slowdown, 1) /
+	setupCount := float64(n.evacuationTrialCount + n.singleTrialCount + 1)
+	return (max(setupCount*n.slowdown, n.scaleLoad(setupCount)) + n.stealPenalty*float64(len(n.cameras))) /
 		float64(max(n.Capacity.SetupSlotCount, 1))
 }
 
 // chooseBalanced returns, among the eligible nodes whose utilization is close to that of best, the one with the fewest
 // cameras of site, so that the nodes share the reconnect storm of one switch.
 func (s *State) chooseBalanced(best *node, site *site, isEligible func(*node) bool) *node {
-	limit, bestLoad := best.utilization*(1+balanceTolerance/2), site.getLoad(best)
+	limit, bestLoad := best.scaleLoad(best.utilization)*(1+balanceTolerance/2), site.getLoad(best)
 	for _, n := range s.nodes {
 		if bestLoad == 0 {
 			break
-		} else if n.utilization > limit {
+		} else if n.scaleLoad(n.utilization) > limit {
 			continue
 		}
 		if load := site.getLoad(n); (load < bestLoad || load == bestLoad && n.utilization < best.utilization) && isEligible(n) {

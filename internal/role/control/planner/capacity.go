@@ -13,6 +13,8 @@ const (
 	// A node whose wait is slowCPUFactor times the median's has no CPU for more cameras.
 	slowCPUFactor = 1.5
 	maxSlowdown   = 4
+	// A machine whose hypervisor leaves it a stealTolerance-th of the median machine's CPU time still counts as equal to it.
+	stealTolerance = 1.25
 	// A node that omits over shortageShedFraction of its analysis is short of CPU.
 	shortageShedFraction = 0.5
 	// Shedding keeps every promise, so only a shortage that lasts for reliefDelay moves cameras. A node that has lost some
@@ -28,7 +30,9 @@ type measuredCapacity struct {
 	meanCPUWait       time.Duration
 	cpuWaitMeasuredAt time.Time
 	// slowdown is the node's wait for a CPU over slowCPUFactor times the median node's, from 1 to maxSlowdown. It is zero until measured.
-	slowdown      float64
+	slowdown float64
+	// stealPenalty is how much more a camera loads the node than its peers, because its CPU time is stolen. It is zero for most.
+	stealPenalty  float64
 	lacksSpareCPU bool
 	// shortSince is when the node was last not short, and spareSince when it last shed work or was failing.
 	shortSince, spareSince time.Time
@@ -44,7 +48,11 @@ func (n *node) isShort() bool {
 	return n.report.Capture != nil && n.report.Capture.ShedFraction > shortageShedFraction
 }
 
-// measureCPUPressure updates what each node's wait for a CPU and its shedding show.
+// scaleLoad returns what a load of the node is worth on a peer. It only keeps cameras from going to a slow machine: one that
+// keeps up loses none.
+func (n *node) scaleLoad(load float64) float64 { return load * (1 + n.stealPenalty) }
+
+// measureCPUPressure updates what each node's wait for a CPU, its stolen time and its shedding show.
 func (s *State) measureCPUPressure() {
 	reporting := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.report.Capture == nil || n.isDead })
 	for _, n := range reporting {
@@ -61,7 +69,10 @@ func (s *State) measureCPUPressure() {
 	median := computePeerMedian(reporting, func(n *node) time.Duration { return n.meanCPUWait })
 	// Smaller differences are noise, and would spread a failover unevenly over equal machines.
 	slowWait := max(cpupressure.MinContendedWait, time.Duration(slowCPUFactor*float64(median)))
+	medianStolenShare := computePeerMedian(reporting, func(n *node) float64 { return n.report.Capture.StolenShare })
 	for _, n := range reporting {
+		relativeSpeed := stealTolerance * (1 - n.report.Capture.StolenShare) / max(1-medianStolenShare, 1.0/maxSlowdown)
+		n.stealPenalty = 1/min(max(relativeSpeed, 1.0/maxSlowdown), 1) - 1
 		n.slowdown = min(max(float64(n.meanCPUWait)/float64(slowWait), 1), maxSlowdown)
 		n.lacksSpareCPU = n.report.Capture.ShedFraction > 0 || n.meanCPUWait > slowWait
 		if n.isLimited { // It is refilled up to its capacity, which the mean would show too late.

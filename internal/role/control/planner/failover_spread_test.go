@@ -75,3 +75,30 @@ func TestOnlyHealthyNodeSharesAFailoverWithUnprovenOnes(t *testing.T) {
 	}
 	requireEvenShare(t, failFirstNodes(state, reports, 10), "empty")
 }
+
+func TestCriticalCamerasFailOverBeforeTheOthers(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		state, reports := placeCameras(6, 240)
+		planMoves := func(seconds float64) (moves []Change) {
+			reports["capture-0"] = Report{Silence: toDuration(seconds)}
+			return slices.DeleteFunc(Plan(state, reports, toTime(10+seconds)), func(change Change) bool { return change.Move == nil })
+		}
+		require.Empty(t, planMoves(0.6))
+		promotions := planMoves(1.1)
+		require.NotEmpty(t, promotions)
+		for _, move := range promotions {
+			require.True(t, state.cameras[move.Camera].isCritical)
+			camera := cluster.Camera{
+				ID: move.Camera, Owner: move.Owner, Standby: move.Standby, Epochs: []cluster.Epoch{{Owner: "capture-0"}, {Owner: move.Owner}},
+				Spec: cluster.CameraSpec{BitrateMbps: 4, Priority: cluster.PriorityCritical},
+			}
+			if isSealed {
+				camera.Epochs[0].Seal = &cluster.Seal{}
+			}
+			state.SetCamera(&camera)
+		}
+		require.Equal(t, isSealed, len(planMoves(1.2)) > 0)
+		planMoves(1.11 + maxPromotionWait.Seconds())
+		require.Empty(t, state.nodesByName["capture-0"].cameras)
+	}
+}

@@ -24,6 +24,9 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 )
 
+// maxPromotionWait is the time for a commit, a takeover and its seal at an idle leader.
+const maxPromotionWait = 300 * time.Millisecond
+
 // Report is what the leader knows about a capture node from its heartbeats.
 type Report struct {
 	// NodeReport is that of the latest heartbeat, which arrived at ReceivedAt. Both are zero before the first.
@@ -92,14 +95,36 @@ func PlaceCamera(state *State, stored *cluster.Camera) Assignment {
 // replaceLostOwners moves the cameras whose owner is not recording at all, which needs no trial.
 func (s *State) replaceLostOwners() {
 	s.visitCameras(s.unassigned, admissionSearch, func(c *camera) bool { return s.failOver(c, admissionSearch) })
+	var lostNodes []*node
 	for _, n := range s.nodes {
 		switch {
 		case n.isDead && (n.diedAt.After(s.resumedAt) || s.now.Sub(s.resumedAt) >= deathFactor*maxSilenceLimit):
-			s.visitCameras(n, failoverSearch, func(c *camera) bool { return s.failOver(c, failoverSearch) })
+			lostNodes = append(lostNodes, n)
+			for _, c := range slices.Clone(n.cameras) {
+				if c.standby != nil && c.standby.isAlive() {
+					s.failOver(c, failoverSearch)
+				}
+			}
 		case n.isAlive() && n.report.Capture != nil && n.report.Uptime < trialTimeout:
 			s.promoteOlderStandbys(n)
 		}
 	}
+	isPromoting := len(lostNodes) > 0 && slices.ContainsFunc(s.failedOverCameras, func(c *camera) bool {
+		return c.isCritical && (c.move != nil || !c.hasSoleWriter)
+	})
+	for _, n := range lostNodes {
+		s.visitCameras(n, failoverSearch, func(c *camera) bool {
+			return isPromoting && s.mayAwaitPromotions(c) || s.failOver(c, failoverSearch)
+		})
+	}
+}
+
+// mayAwaitPromotions reports whether the failover of c can follow the seals of the critical cameras, which would otherwise
+// queue at the leader with thousands of others. Their recording lag counts from before the failure, whereas the candidate
+// of c has yet to finish its first segment.
+func (s *State) mayAwaitPromotions(c *camera) bool {
+	return c.trial != nil && c.trial.purpose == purposeEvacuation && !c.isCritical && !c.owner.isLeaving &&
+		s.now.Sub(c.owner.diedAt) < maxPromotionWait && s.now.Sub(c.trial.startedAt) < deathFactor*minSilenceLimit
 }
 
 // pruneFailedOverCameras keeps those whose new owner has yet to seal the old epoch or store its backlog, for up to

@@ -30,7 +30,7 @@ func (p *projection) computeSaturation(c *camera, sign int64) float64 {
 // improvesBalance reports whether c should move from source to p. The measured cost of decoding starts no move, but
 // prevents one that would use the reserve of a node whose cameras are expensive.
 func (p *projection) improvesBalance(c *camera, source *projection) bool {
-	return p.computeUtilization(c, 1) <= source.computeUtilization(c, -1) &&
+	return p.scaleLoad(p.computeUtilization(c, 1)) <= source.computeUtilization(c, -1) &&
 		p.computeSaturation(c, 1) <= max(placement.MaxCaptureShare, source.computeSaturation(c, -1))
 }
 
@@ -95,7 +95,7 @@ func (s *State) canRefill(n *node) bool {
 func (s *State) chooseRefill(target *projection, ascending []*projection) (best *camera, isBalanced bool) {
 	isBalanced = true
 	for _, source := range slices.Backward(ascending) {
-		if best != nil || source.projectedUtilization <= target.projectedUtilization*(1+balanceTolerance) {
+		if best != nil || source.projectedUtilization <= target.scaleLoad(target.projectedUtilization)*(1+balanceTolerance) {
 			break
 		}
 		var bestGain float64

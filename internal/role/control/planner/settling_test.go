@@ -161,6 +161,23 @@ func TestFailoverGivesFewerCamerasToMachinesThatWaitForACPU(t *testing.T) {
 	assert.Less(t, s.countOwned(slow)-slowCount, (s.countOwned(fast)-fastCount)*2/3)
 }
 
+// The slow machines keep up with their own cameras, and their wait for a CPU is that of the others.
+func TestCamerasAvoidMachinesWhoseCPUIsStolen(t *testing.T) {
+	s := newSimulation(sixNodes, 1, 90, 0, true)
+	loaded, returning := s.nodes[1], s.nodes[0]
+	loaded.stolenShare, returning.stolenShare = 0.6, 0.6
+	s.runUntil(faultTime)
+	share := s.countOwned(loaded)
+	assert.Zero(t, s.countMoves(warmUpDuration), "a machine that keeps up loses no camera")
+	faults["rack"](s, faultTime)
+	s.runUntil(faultTime + 10)
+	assert.Equal(t, share, s.countOwned(loaded))
+	s.startNode(returning)
+	s.startNode(s.nodes[3])
+	s.runUntil(90)
+	assert.InDelta(t, 0.5, float64(s.countOwned(returning))/float64(s.countOwned(s.nodes[3])), 0.2)
+}
+
 func TestReturningCameraStaysWithAnOwnerThatRedialsLate(t *testing.T) {
 	s := newSimulation(threeNodes, 1, 45, 0, false)
 	s.runUntil(faultTime)

@@ -96,6 +96,7 @@ type simulatedNode struct {
 	// The node gets no CPU until stalledUntil.
 	stalledUntil float64
 	cpuWait      time.Duration
+	stolenShare  float64
 	governor     cpupressure.Governor
 	// takeoverDuration is the time from becoming the owner until the previous epoch is sealed.
 	takeoverDuration float64
@@ -497,7 +498,7 @@ func (s *simulation) buildReport(n *simulatedNode) cluster.NodeReport {
 		report.Analysis.UsableDetectCount = 0
 	}
 	isLate := len(n.queue) > 0 && s.now-n.queue[0].finishedAt > minLateStorageWait.Seconds()
-	report.Capture.CPUWait = n.cpuWait
+	report.Capture.CPUWait, report.Capture.StolenShare = n.cpuWait, n.stolenShare
 	report.Capture.ShedFraction = 1 - n.governor.UpdateHeadroom(toTime(s.now), n.cpuWait, isLate)
 	for _, session := range n.sessions {
 		if spec := &session.camera.stored.Spec; spec.Detector != cluster.DetectorMotion {

@@ -93,7 +93,8 @@ func (s *State) chooseStandby(c *camera, parameters search) (best *node) {
 			parameters.hasBudget != nil && !parameters.hasBudget(s, n) {
 			continue
 		}
-		load := float64(c.owner.standbyCounts[n]+n.standbyCount+1) / n.getWeight()
+		load := (float64(c.owner.standbyCounts[n]+n.standbyCount+1) + n.stealPenalty*float64(len(n.cameras)+n.standbyCount)) /
+			n.getWeight()
 		if best != nil && n.rank >= best.rank && bestSaturation == placement.MaxCaptureShare && load >= bestLoad {
 			continue // No saturation could make it better.
 		}
