@@ -154,6 +154,10 @@ func printManifest(manifest evidence.Manifest) error {
 	if len(manifest.Masks) > 0 {
 		rows = append(rows, []any{"Original", formatBytes(manifest.Original.Size) + ", SHA-256 " + manifest.Original.SHA256})
 	}
+	for _, video := range manifest.FromSDCard {
+		rows = append(rows, []any{"SD card", fmt.Sprintf("%s for %s: read from the camera later, with a time error of up to %d ms",
+			formatValue(video.Start), formatDuration(video.End.Sub(video.Start)), video.TimeErrorMillis)})
+	}
 	for _, video := range manifest.Unverified {
 		rows = append(rows, []any{"Unverified", fmt.Sprintf("%s for %s: the camera may have discarded frames, which damages pictures",
 			formatValue(video.Start), formatDuration(video.End.Sub(video.Start)))})

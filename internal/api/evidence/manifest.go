@@ -56,9 +56,11 @@ type Manifest struct {
 	Gaps     []Gap          `json:"gaps"`
 	// Unverified is the video in the file whose pictures may be damaged, because the camera may have discarded frames.
 	Unverified []api.Interval `json:"unverified,omitempty"`
-	ExportedAt time.Time      `json:"exported_at"`
-	ExportedBy string         `json:"exported_by"`
-	Gateway    string         `json:"gateway"`
+	// FromSDCard is the video in the file that was read later from the camera's own recording.
+	FromSDCard []CardVideo `json:"from_sd_card,omitempty"`
+	ExportedAt time.Time   `json:"exported_at"`
+	ExportedBy string      `json:"exported_by"`
+	Gateway    string      `json:"gateway"`
 	// KeyFingerprint helps to find the right key. Verification never relies on it.
 	KeyFingerprint string `json:"key_fingerprint"`
 }
@@ -69,6 +71,12 @@ type Video struct {
 	Digest
 	// FirstFrameTime is the capture time of media time zero.
 	FirstFrameTime time.Time `json:"first_frame_time"`
+}
+
+// CardVideo is an interval whose frames were captured up to TimeErrorMillis before their times.
+type CardVideo struct {
+	api.Interval
+	TimeErrorMillis int64 `json:"time_error_ms"`
 }
 
 // Gap is an interval that the video lacks.

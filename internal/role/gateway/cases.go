@@ -15,6 +15,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/mp4mux"
 	"github.com/faircam/faircam/internal/role/gateway/auth"
+	"github.com/faircam/faircam/internal/role/gateway/video"
 )
 
 const maxCaseCameraCount = 64
@@ -78,7 +79,7 @@ func (s *playbackService) writeCase(call *request, input *caseInput) error {
 				if stored.pendingError != nil {
 					cause = evidence.CauseNotYetAcknowledged
 				}
-				manifest, err = s.buildManifest(cameraCall, intervals[index], stored, nil, cause)
+				manifest, err = s.buildManifest(cameraCall, intervals[index], stored, video.Content{}, cause)
 			}
 			if err != nil {
 				return err

@@ -168,7 +168,7 @@ func (s *playbackService) exportCamera(call *request, interval clock.Interval, s
 	}
 	manifest, err := s.buildManifest(call, interval, stored, content, tailCause)
 	manifest.Video = evidence.Video{
-		File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content[0].Start.Std(),
+		File: videoFile.name, Digest: digester.GetDigest(), FirstFrameTime: content.Intervals[0].Start.Std(),
 	}
 	return manifest, err
 }
@@ -202,18 +202,25 @@ func (s *playbackService) buildManifest(call *request, interval clock.Interval, 
 	ctx, cancel := context.WithTimeout(call, defaultRouteTimeout)
 	defer cancel()
 	cameraName := call.camera.GetOriginAt(interval.Start).CameraName
-	if len(content) > 0 {
-		interval.Start = min(interval.Start, content[0].Start)
+	if len(content.Intervals) > 0 {
+		interval.Start = min(interval.Start, content.Intervals[0].Start)
 	}
 	covered, err := s.recordings.readCoverage(ctx, &call.camera, interval, math.MaxInt32)
 	manifest := evidence.Manifest{
 		Camera: call.camera.ID, CameraName: cameraName, Site: call.getSite(),
-		Interval: convertInterval(interval), Recorded: convertSlice(content, convertInterval),
+		Interval: convertInterval(interval), Recorded: convertSlice(content.Intervals, convertInterval),
 		ExportedAt: s.env.Clock.Now().Std(), ExportedBy: call.principal.Name, Gateway: s.env.Config.Name,
 	}
+	listExportedParts := func(whole clock.Interval) []api.Interval {
+		return convertSlice(clock.SubtractIntervals(whole, clock.SubtractIntervals(whole, content.Intervals)), convertInterval)
+	}
 	for _, unverified := range covered.unverified {
-		omitted := clock.SubtractIntervals(unverified, content)
-		manifest.Unverified = append(manifest.Unverified, convertSlice(clock.SubtractIntervals(unverified, omitted), convertInterval)...)
+		manifest.Unverified = append(manifest.Unverified, listExportedParts(unverified)...)
+	}
+	for _, card := range content.FromCard {
+		for _, part := range listExportedParts(card.Interval) {
+			manifest.FromSDCard = append(manifest.FromSDCard, evidence.CardVideo{Interval: part, TimeErrorMillis: card.TimeError.Milliseconds()})
+		}
 	}
 	manifest.SetGaps(convertSlice(covered.gaps, func(gap gapindex.Gap) evidence.Gap {
 		if gap.Cause == cluster.CauseCaptureFailover && slices.ContainsFunc(stored.pendingHoles, gap.Overlaps) {

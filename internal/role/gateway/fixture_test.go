@@ -266,6 +266,11 @@ func (g *testGateway) get(path string) testResponse {
 
 // recordFrames writes frames in a new epoch, cutting a segment after framesPerSegment and at each gap.
 func (f *fixture) recordFrames(camera string, frames []media.Frame, framesPerSegment int) {
+	f.recordEditedFrames(camera, frames, framesPerSegment, func(*segment.Header) {})
+}
+
+// recordEditedFrames passes each segment's header to edit before it stores the segment.
+func (f *fixture) recordEditedFrames(camera string, frames []media.Frame, framesPerSegment int, edit func(*segment.Header)) {
 	writer, err := f.sender.TakeOver(f.t.Context(), camera, videolog.TakeoverOptions{})
 	require.NoError(f.t, err)
 	for len(frames) > 0 {
@@ -276,7 +281,9 @@ func (f *fixture) recordFrames(camera string, frames []media.Frame, framesPerSeg
 			builder.AddFrame(frames[count])
 		}
 		interval := clock.Interval{Start: frames[0].Time, End: frames[count-1].Time.Add(frameInterval)}
-		require.NoError(f.t, writer.Append(f.t.Context(), builder.Finish(camera, interval)))
+		built := builder.Finish(camera, interval)
+		edit(&built.Header)
+		require.NoError(f.t, writer.Append(f.t.Context(), built))
 		frames = frames[count:]
 	}
 	require.NoError(f.t, writer.Flush(f.t.Context()))

@@ -156,17 +156,17 @@ func (s *playbackService) exportThroughEncoder(call *request, interval clock.Int
 	if err != nil {
 		return evidence.Manifest{}, err
 	}
-	var content video.Content
-	for _, recorded := range original {
+	content := video.Content{FromCard: original.FromCard}
+	for _, recorded := range original.Intervals {
 		if recorded.Start = max(recorded.Start, interval.Start); recorded.Start < recorded.End {
-			content = append(content, clock.SubtractIntervals(recorded, result.Undecodable)...)
+			content.Intervals = append(content.Intervals, clock.SubtractIntervals(recorded, result.Undecodable)...)
 		}
 	}
 	manifest, err := s.buildManifest(call, interval, stored, content, tailCause)
 	manifest.Video.FirstFrameTime = result.Origin.Std()
 	manifest.Original = evidence.Video{
 		File: buildExportName(call.camera.ID, interval) + evidence.VideoSuffix, Digest: digester.GetDigest(),
-		FirstFrameTime: original[0].Start.Std(),
+		FirstFrameTime: original.Intervals[0].Start.Std(),
 	}
 	return manifest, err
 }

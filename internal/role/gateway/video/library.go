@@ -145,6 +145,7 @@ type Chunk struct {
 	Frames []media.Frame
 	// startsDecoding is true for the first chunk of a response and the first after each gap.
 	startsDecoding bool
+	header         segment.Header
 }
 
 // ReadChunks calls handle, in order, for the decodable frames in interval that are acknowledged when it
@@ -226,5 +227,5 @@ func deliverChunk(info videolog.SegmentInfo, body *bufferpool.Buffer, readErr er
 		return err
 	}
 	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return !interval.Contains(frame.Time) })
-	return handle(Chunk{Interval: interval, Frames: frames})
+	return handle(Chunk{Interval: interval, Frames: frames, header: info.Header})
 }

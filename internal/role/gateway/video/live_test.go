@@ -159,5 +159,5 @@ func TestContentIncludesTheTimeInWhichASlowCameraShowsItsLastFrame(t *testing.T)
 	interval := clock.Interval{Start: 10 * second, End: 11*second + second/2}
 	content, err := NewLibrary(reader, 1<<20, nil).WriteMP4(t.Context(), io.Discard, "a", interval, 0)
 	require.NoError(t, err)
-	require.Equal(t, Content{interval}, content)
+	require.Equal(t, Content{Intervals: []clock.Interval{interval}}, content)
 }

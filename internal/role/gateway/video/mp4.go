@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
@@ -12,14 +13,32 @@ import (
 	"github.com/faircam/faircam/internal/videolog"
 )
 
-// Content lists the intervals of video in a file, in order. The first starts at media time zero.
-type Content []clock.Interval
+// Content describes the video in a file.
+type Content struct {
+	// Intervals are in order, and the first starts at media time zero.
+	Intervals []clock.Interval
+	FromCard  []CardVideo
+}
+
+// CardVideo is contiguous video from a camera's SD card, with the largest time error of its segments.
+type CardVideo struct {
+	clock.Interval
+	TimeError time.Duration
+}
 
 func (c *Content) addChunk(chunk Chunk) {
 	if chunk.startsDecoding {
-		*c = append(*c, clock.Interval{Start: chunk.Frames[0].Time})
+		chunk.Start = chunk.Frames[0].Time
+		c.Intervals = append(c.Intervals, chunk.Interval)
 	}
-	(*c)[len(*c)-1].End = chunk.End
+	c.Intervals[len(c.Intervals)-1].End = chunk.End
+	if !chunk.header.IsFromCard {
+		return
+	} else if len(c.FromCard) == 0 || c.FromCard[len(c.FromCard)-1].End != chunk.Start {
+		c.FromCard = append(c.FromCard, CardVideo{Interval: chunk.Interval})
+	}
+	last := &c.FromCard[len(c.FromCard)-1]
+	last.End, last.TimeError = chunk.End, max(last.TimeError, chunk.header.GetTimeError())
 }
 
 // WriteMP4 writes the video from the result of FindStart as one file of unknown length. It returns
@@ -34,10 +53,10 @@ func (l *Library) WriteMP4(ctx context.Context, output io.Writer, camera string,
 func (l *Library) WriteObservedMP4(ctx context.Context, output io.Writer, camera string,
 	interval clock.Interval, earliest clock.Time, observe func(media.Frame) error) (content Content, err error) {
 	if interval.Start >= interval.End {
-		return nil, mp4mux.ErrNoFrames
+		return Content{}, mp4mux.ErrNoFrames
 	}
 	if interval.Start, err = l.FindStart(ctx, camera, interval.Start, earliest); err != nil {
-		return nil, err
+		return Content{}, err
 	}
 	writer := mp4mux.NewMP4Writer(output)
 	defer writer.Release()
@@ -58,7 +77,7 @@ func (l *Library) WriteObservedMP4(ctx context.Context, output io.Writer, camera
 		return writer.ReturnFrames()
 	})
 	if err != nil && !errors.Is(err, mp4mux.ErrCodecChanged) {
-		return nil, err
+		return Content{}, err
 	}
 	return content, cmp.Or(writer.Close(), err)
 }
