@@ -20,9 +20,9 @@ const maxBitrateMbps = 100_000
 
 // admissionTotal is the running total of one PutCameras request, which a dry run does not store.
 type admissionTotal struct {
-	demand             placement.Demand
-	cameraCount        int
-	isStorageSaturated bool
+	demand                         placement.Demand
+	cameraCount                    int
+	isStorageSaturated, isCPUShort bool
 }
 
 // cameraService admits, changes and removes cameras.
@@ -44,7 +44,10 @@ func (c *cameraService) putCameras(request *controlclient.PutCamerasRequest) []c
 			return controlclient.MarkNotApplied(results)
 		}
 	}
-	total := admissionTotal{demand: c.store.load.Total, cameraCount: len(c.store.cameras), isStorageSaturated: c.space.isStorageSaturated()}
+	total := admissionTotal{
+		demand: c.store.load.Total, cameraCount: len(c.store.cameras), isStorageSaturated: c.space.isStorageSaturated(),
+		isCPUShort: c.planner.HasLastingCPUShortage(),
+	}
 	results := make([]controlclient.PutResult, len(request.Puts))
 	for index, put := range request.Puts {
 		result := c.admitCamera(put, &total)
@@ -175,6 +178,10 @@ func (c *cameraService) findShortage(spec *cluster.CameraSpec, current, proposed
 	if current.isStorageSaturated && proposed.demand.MainBytesPerSecond > current.demand.MainBytesPerSecond {
 		return placement.DiskBandwidth, "disk_bandwidth is exhausted: at least half of the record nodes have a saturated " +
 			"disk; add record machines or remove cameras"
+	}
+	if current.isCPUShort && proposed.demand.MainBytesPerSecond > current.demand.MainBytesPerSecond {
+		return "capture_cpu", "capture_cpu is exhausted: most capture nodes have lowered sampling for a minute to keep recording; " +
+			"add capture machines, give them more CPU or remove cameras"
 	}
 	if proposed.cameraCount > max(current.cameraCount, controlclient.MaxCameraCount) {
 		return "camera_count", fmt.Sprintf("the cluster has the limit of %d cameras", controlclient.MaxCameraCount)

@@ -32,3 +32,26 @@ func TestSaturatedDisksRefuseOnlyNewDemand(t *testing.T) {
 		require.Nil(t, offerCamera("new"))
 	})
 }
+
+func TestLastingShortageOfCPURefusesOnlyNewDemand(t *testing.T) {
+	runHarness(t, 3, 4, 0, func(t *testing.T, h *harness) {
+		setShedFraction := func(node string, fraction float64, duration time.Duration) {
+			h.running[node].Report.Capture.ShedFraction = fraction
+			h.advanceTime(duration)
+		}
+		offerCamera := func(id string) *controlclient.Error {
+			put := controlclient.CameraPut{ID: id, Spec: cluster.CameraSpec{BitrateMbps: 4}}
+			return h.admission.putCameras(&controlclient.PutCamerasRequest{Puts: []controlclient.CameraPut{put}})[0].Err
+		}
+		setShedFraction("capture-0", 1, 2*time.Minute)
+		setShedFraction("capture-1", 1, 30*time.Second)
+		require.Nil(t, offerCamera("admitted"))
+
+		h.advanceTime(31 * time.Second)
+		require.Equal(t, "capture_cpu", offerCamera("new").Resource)
+		require.Nil(t, offerCamera("admitted"))
+
+		setShedFraction("capture-0", 0, time.Second)
+		require.Nil(t, offerCamera("new"))
+	})
+}

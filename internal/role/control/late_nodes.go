@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	minLoggedDelay = 2 * cluster.MaxTimelyDelay
+	minLoggedDelay = 3 * cluster.MaxTimelyDelay
 	// maxLoggedReportCount limits the log of one uninterrupted period of lateness to its first 10 s.
 	maxLoggedReportCount = 40
 )

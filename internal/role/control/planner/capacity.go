@@ -114,10 +114,18 @@ func (s *State) mustMove(n *node, level urgency) bool {
 		level != urgencyNone && s.isReducing(n) && float64(n.demand.MainBytesPerSecond) > n.sustainableBitrate
 }
 
+// HasLastingCPUShortage reports whether most capture nodes have kept recording for reliefDelay only by sampling less. No move
+// relieves that.
+func (s *State) HasLastingCPUShortage() bool { return s.areMostNodes(s.hasLastingShortage) }
+
+func (s *State) hasLastingShortage(n *node) bool {
+	return n.isShort() && s.now.Sub(n.shortSince) >= reliefDelay
+}
+
 // relieveShortNodes moves one camera at a time from each node that keeps recording only by sampling less.
 func (s *State) relieveShortNodes() {
 	for _, n := range s.nodes {
-		if s.now.Sub(n.shortSince) < reliefDelay || n.report.Capture == nil || n.isDead || n.needsEvacuation() ||
+		if !s.hasLastingShortage(n) || n.isDead || n.needsEvacuation() ||
 			slices.ContainsFunc(n.cameras, func(c *camera) bool { return c.trial != nil && c.trial.purpose == purposeRebalance }) {
 			continue
 		}

@@ -309,7 +309,7 @@ func (s *State) detectSilence() {
 			n.gaps.add(n.report.EchoGap)
 		}
 	}
-	peerLimit, isShortageShared := s.computeSilenceLimit(), s.areMostNodesShort()
+	peerLimit, isShortageShared := s.computeSilenceLimit(), s.areMostNodes((*node).isShort)
 	for _, n := range s.nodes {
 		silence, limit, deathLimit := n.report.Silence, peerLimit, deathFactor*peerLimit
 		if s.isOverloaded { // A node that reads its replies too late to echo them is no worse than its successors.
@@ -331,17 +331,18 @@ func (s *State) detectSilence() {
 	}
 }
 
-func (s *State) areMostNodesShort() bool {
-	var runningCount, shortCount int
+// areMostNodes reports whether condition holds for over half of the nodes that are not dead.
+func (s *State) areMostNodes(condition func(*node) bool) bool {
+	var runningCount, matchCount int
 	for _, n := range s.nodes {
 		if !n.isDead {
 			runningCount++
-			if n.isShort() {
-				shortCount++
+			if condition(n) {
+				matchCount++
 			}
 		}
 	}
-	return shortCount > runningCount/2
+	return matchCount > runningCount/2
 }
 
 // computeSilenceLimit sets and omits overdueDomain, so that a rack fails as fast as a machine.
