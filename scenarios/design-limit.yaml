@@ -50,8 +50,10 @@ timeline:
 targets:
   - {measure: onset_to_alert_ms.max, during: leader, max: 500}
   - {measure: recording_lag_ms.max, during: leader, max: 2000}
+  - {measure: onset_to_alert_ms.max, during: F1, max: 500}
   - {measure: onset_to_alert_ms.max, during: F2, max: 500}
   - {measure: recording_lag_ms.max, during: F2, max: 2000}
   - {measure: resume_ms.max, during: F1, max: 3000}
+  - {measure: failover_gap_ms.max, during: record-kill, max: 2500}
   - {measure: failover_gap_ms.max, during: capture-kill, max: 2500}
   - {measure: failover_gap_ms.max, during: rack, max: 2500}
