@@ -180,3 +180,20 @@ so its cameras did stall. The runs with an unpinned simulator had none.
 The goal of a smaller capture package is missed. With its matcher it had 2,997 lines, and with `join` it has 4,704. Replication went from 5,710 to
 5,705. `deadcode` finds nothing in either. The three matchers are gone. Added since are proofs and the imports that wait for them, the memory
 budget, the remote spool, trials, and pending credentials.
+
+## The large runs' false gaps and second alerts, on one host
+
+Four capture nodes had 80 cameras of 5 frames/s, and the busiest was slowed every few seconds for 100 s. One run each, on a busy host.
+
+| fault | build | moves | gaps of 1 ms | intrusions with a second alert |
+| --- | --- | --- | --- | --- |
+| Pauses of 0.7 to 2.6 s | `eef9548f`, of the run at 24,000 cameras | 927 | 0 | not counted |
+| | `e6e2375d` | 977 | 0 | 42 of 880 |
+| 0.01 to 0.03 cores for 3 to 6 s | `eef9548f` | 645 | 4 | not counted |
+| | `e6e2375d` | 573 | 1 | 10 of 872 |
+
+Pauses were the wrong guess for the trigger: it needs a node that runs late. The remaining gap is at the end of an import whose session seems to have ended just before the keyframe at which the log resumes,
+so the two have no frame in common (`unproved-joins`). At 5 frames/s, one in five sessions ends there.
+
+The checker accepted every second alert as linked and within a fault of the owner. In the large runs the starvation was no declared fault, so such alerts counted as `duplicate_alert`. Most come from an owner without a standby that resumes
+and alerts before it learns of the move. It could first ask control, but that delays a starved machine's alerts, most when control is slow too, and leaves the pairs in which the successor is second. It was not built.
