@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type Code struct {
 	sharesRowDomain bool
 	// minDiskBytes and minBandwidth are the least that a node declares, or zero. The second is of its disks or its network.
 	minDiskBytes, minBandwidth float64
+	// filledColumnCount is the number of equal columns whose parity takes as much space as that of these machines.
+	filledColumnCount float64
 }
 
 // computeCode leaves a machine spare for repair, and gives no failure domain more shards than a stripe can lose.
@@ -66,7 +69,32 @@ func computeCode(nodes []cluster.Node) Code {
 	}
 	// With a slot to spare, the columns could hardly be filled evenly.
 	sharesRowDomain := pairCount > 0 && slotCount <= columnCount+2*cluster.ParityRowCount
-	return Code{columnCount, len(machines), slotCount, sharesRowDomain, minDiskBytes, minBandwidth}
+	return Code{columnCount, len(machines), slotCount, sharesRowDomain, minDiskBytes, minBandwidth, countFilledColumns(nodes)}
+}
+
+// sumWeights returns the disk space of each group of record nodes.
+func sumWeights(nodes []cluster.Node, getGroup func(*cluster.Node) string) map[string]float64 {
+	weights := map[string]float64{}
+	for index := range nodes {
+		weights[getGroup(&nodes[index])] += getWeight(&nodes[index])
+	}
+	return weights
+}
+
+// countFilledColumns returns Code.filledColumnCount. A machine stores video in proportion to its space. Whatever the number of
+// columns, the video must fit in what remains without the largest machines, or the largest domain, that a stripe can lose.
+func countFilledColumns(nodes []cluster.Node) float64 {
+	var totalBytes, parityBytes float64
+	machines := slices.Sorted(maps.Values(sumWeights(nodes, getMachine)))
+	for index, bytes := range machines {
+		if totalBytes += bytes; index >= len(machines)-cluster.ParityRowCount {
+			parityBytes += bytes
+		}
+	}
+	for _, bytes := range sumWeights(nodes, (*cluster.Node).GetFailureDomain) {
+		parityBytes = max(parityBytes, bytes)
+	}
+	return cluster.ParityRowCount * (totalBytes - parityBytes) / parityBytes
 }
 
 // GetCode returns the code of new epochs.
@@ -75,13 +103,13 @@ func (t *Topology) GetCode() Code { return t.code }
 // GetReservedCode returns the code for which admission reserves space.
 func (t *Topology) GetReservedCode() Code { return t.reservedCode }
 
-// computeReservedCode returns the code that remains after the loss of the failure domain with the most machines, or that of
-// the available machines if it is shorter.
+// computeReservedCode returns the code that remains after the loss of the failure domain with the most space, or that of the
+// available machines if it is shorter.
 func (t *Topology) computeReservedCode() Code {
-	nodes, nodeCounts, largest := t.ListActiveNodes(cluster.RoleRecord), map[string]int{}, ""
+	nodes, largest := t.ListActiveNodes(cluster.RoleRecord), ""
+	weights := sumWeights(nodes, (*cluster.Node).GetFailureDomain)
 	for index := range nodes {
-		domain := nodes[index].GetFailureDomain()
-		if nodeCounts[domain]++; nodeCounts[domain] > nodeCounts[largest] {
+		if domain := nodes[index].GetFailureDomain(); weights[domain] > weights[largest] {
 			largest = domain
 		}
 	}
@@ -138,6 +166,7 @@ func (c Code) planGroups(retention time.Duration, demand RetentionDemand) (plan 
 		} else {
 			overhead += smallClusterOverhead
 		}
+		columnCount = min(columnCount, c.filledColumnCount)
 		encoderShare := 1/columnCount + overhead + computeJournalShare(retention)
 		if c.minDiskBytes == 0 || count == int64(c.machineCount) || encoderShare*storedBytes/float64(count) <= UsableDiskShare*c.minDiskBytes {
 			plan.spaceFactor = min(1+1/columnCount+encoderShare, plan.spaceFactor)

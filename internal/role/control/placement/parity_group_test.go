@@ -29,7 +29,7 @@ type codedCluster struct {
 }
 
 // newCodedCluster gives each record machine a capture node. Only a converged one is on the same machine.
-func newCodedCluster(machineCount, rackCount, cameraCount int, isConverged bool) *codedCluster {
+func newCodedCluster(machineCount, rackCount, cameraCount int, isConverged bool, changes ...func(index int, node *cluster.Node)) *codedCluster {
 	c, random := &codedCluster{nodes: map[string]cluster.Node{}, load: NewLoad()}, rand.New(rand.NewPCG(uint64(cameraCount), 7))
 	for index := range machineCount {
 		for _, role := range []cluster.Role{cluster.RoleRecord, cluster.RoleCapture} {
@@ -39,6 +39,9 @@ func newCodedCluster(machineCount, rackCount, cameraCount int, isConverged bool)
 			}
 			if rackCount > 0 {
 				node.Domain = fmt.Sprint("rack-", index%rackCount)
+			}
+			for _, change := range changes {
+				change(index, &node)
 			}
 			c.nodes[node.Name] = node
 		}
@@ -228,4 +231,49 @@ func TestFullClusterKeepsCoding(t *testing.T) {
 	c.topology = NewTopology(c.nodes)
 	_, group := c.proposeEpoch(c.cameras[0])
 	require.NotNil(t, group, "two copies would keep the disks full")
+}
+
+func TestAdmissionReservesWhatUnevenMachinesAndRacksStore(t *testing.T) {
+	for _, shape := range []struct {
+		rackSizes                      []int
+		largeMachineCount, largeFactor int
+	}{
+		{[]int{20, 20, 2, 2, 2, 2}, 0, 0}, {[]int{12, 12, 12, 3, 3, 3, 3}, 0, 0}, {[]int{8, 8, 8, 8, 4, 4, 4, 4}, 0, 0}, {[]int{10, 10, 10, 10, 10, 2}, 0, 0},
+		{[]int{30, 4, 4, 4, 4, 4, 4}, 0, 0}, {[]int{6, 6, 5, 5, 5, 5}, 0, 0}, {[]int{6, 6, 6, 6}, 0, 0}, {[]int{5, 5, 5, 5, 5}, 0, 0}, {[]int{20, 20, 20, 20}, 0, 0},
+		{slices.Repeat([]int{1}, 8), 3, 10}, {slices.Repeat([]int{1}, 14), 4, 4}, {slices.Repeat([]int{1}, 14), 7, 2}, {slices.Repeat([]int{1}, 20), 6, 8},
+		{slices.Repeat([]int{1}, 30), 10, 3}, {slices.Repeat([]int{4}, 8), 12, 4},
+	} {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			t.Parallel()
+			var racks []int
+			for rack, size := range shape.rackSizes {
+				racks = append(racks, slices.Repeat([]int{rack}, size)...)
+			}
+			c := newCodedCluster(len(racks), 0, 40*len(racks), false, func(index int, node *cluster.Node) {
+				if node.Domain = fmt.Sprint("rack-", racks[index]); index < shape.largeMachineCount {
+					node.Capacity.DiskBytes *= int64(shape.largeFactor)
+				}
+			})
+			limits := c.topology.ComputeLimits(codedRetention)
+			limit := limits[slices.IndexFunc(limits, func(limit Limit) bool { return limit.Name == "disk_space" })]
+			admittedBytes := float64(c.load.Total.MainBytesPerSecond) * codedRetention.Seconds() * limit.Amount / limit.GetUsage(c.load.Total)
+			for _, downRack := range []string{"", "rack-0", fmt.Sprint("rack-", len(shape.rackSizes)-1)} {
+				var diskBytes float64
+				for name, node := range c.nodes {
+					if node.DownSince = 0; node.Domain == downRack {
+						node.DownSince = 1
+					} else if node.Role == cluster.RoleRecord {
+						diskBytes += float64(node.Capacity.DiskBytes)
+					}
+					c.nodes[name] = node
+				}
+				c.topology = NewTopology(maps.Clone(c.nodes))
+				for index := range c.cameras {
+					c.openEpoch(index)
+				}
+				factor, _ := c.measureSpace(t)
+				require.LessOrEqual(t, factor*admittedBytes, (UsableDiskShare+0.01)*diskBytes, "with %q down, video takes %.3f", downRack, factor)
+			}
+		})
+	}
 }
