@@ -13,11 +13,14 @@ type ioClass string
 const (
 	classPlayback ioClass = "playback"
 	classRepair   ioClass = "repair" // also scrubbing and the copying of held video
+	// classEncoding reads journals and writes their rows. Admission reserves that bandwidth, and counts on the space that it frees.
+	classEncoding ioClass = "encoding"
 )
 
 const (
 	ioSlotCount    = 4
 	playbackWeight = 3
+	encodingWeight = 3
 	// seekCost is added to each operation: the bytes that a hard disk transfers in the time of one seek.
 	seekCost = 1 << 20
 	// maxWaitersPerCamera bounds the operations of one camera and class that wait for one disk.
@@ -25,7 +28,7 @@ const (
 )
 
 // ioScheduler divides a disk's queue. The live writer never waits here: its share is reserved by bounding
-// what can be ahead of it to ioSlotCount operations, and to one while it is behind. Playback and
+// what can be ahead of it to ioSlotCount operations, and to one while it is behind. Playback, encoding and
 // repair share those slots by weighted DRR, and the cameras of each class by DRR.
 type ioScheduler struct {
 	isLiveBehind func() bool
@@ -51,10 +54,12 @@ func newIOScheduler(policy fairqueue.Policy, isLiveBehind func() bool) *ioSchedu
 		classes:      fairqueue.NewScheduler[struct{}](fairqueue.Config{Policy: policy, Quantum: seekCost}),
 		waiters: map[ioClass]*fairqueue.Scheduler[*waiter]{
 			classPlayback: fairqueue.NewScheduler[*waiter](config),
+			classEncoding: fairqueue.NewScheduler[*waiter](config),
 			classRepair:   fairqueue.NewScheduler[*waiter](config),
 		},
 	}
 	g.classes.Configure(string(classPlayback), fairqueue.FlowConfig{Weight: playbackWeight})
+	g.classes.Configure(string(classEncoding), fairqueue.FlowConfig{Weight: encodingWeight, MaxInFlight: 1})
 	g.classes.Configure(string(classRepair), fairqueue.FlowConfig{MaxInFlight: 1})
 	return g
 }

@@ -74,7 +74,7 @@ func (j Journal) listOnlyCopies(ctx context.Context, v *volume) (extents []*exte
 	extents = slices.Clone(v.extents)
 	s.mutex.Unlock()
 	for _, e := range extents {
-		loaded, err := s.loadExtent(ctx, e, classRepair)
+		loaded, err := s.loadExtent(ctx, e, classEncoding)
 		if err != nil {
 			return nil, nil, err
 		}

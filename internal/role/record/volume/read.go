@@ -100,9 +100,9 @@ func (s *Store) readSegment(ctx context.Context, located locatedSegment, class i
 	return segment.Segment{Header: stored.header, Body: body}, nil
 }
 
-// readVolumeRange reads with the repair share of the disk, and verifies nothing.
-func (d *disk) readVolumeRange(ctx context.Context, v *volume, offset, size int64) (*bufferpool.Buffer, error) {
-	return runScheduled(ctx, d.ioScheduler, classRepair, "", size, func() (*bufferpool.Buffer, error) {
+// readVolumeRange verifies nothing.
+func (d *disk) readVolumeRange(ctx context.Context, class ioClass, v *volume, offset, size int64) (*bufferpool.Buffer, error) {
+	return runScheduled(ctx, d.ioScheduler, class, "", size, func() (*bufferpool.Buffer, error) {
 		file, err := d.fs.Open(v.getPath(volumeSuffix), vfs.Direct)
 		if err != nil {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media/segment"
 )
 
@@ -13,6 +14,8 @@ import (
 // sequential rate. Few disks are written at a time, so that batches are large and the other disks serve reads.
 // See journal/hard-disks.md.
 const activeDiskBytesPerSecond = 40e6
+
+const journalStep = 4 * time.Second
 
 // routeKey selects an entry of Store.routes. A camera stays with one writer until that writer closes its volume, so
 // that its extents are long.
@@ -27,14 +30,16 @@ type routeKey struct {
 func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 	key, size := routeKey{camera: pending.Camera}, int64(len(pending.Body.Bytes))
 	ownRetention := s.getOwnRetention(pending.Camera)
+	hasSpace := func(w *writer) bool { return w.disk.getAvailableBytes() >= size }
 	if s.findJournalWindow(pending) != 0 {
-		ownRetention = -1 - ownRetention // A journal has volumes of its own, like a retention.
+		if selected := s.findJournalWriter(pending.End, func(w *writer) bool { return w.disk.isPreferred(now) && w.disk.acceptsWrites(now) && hasSpace(w) }); selected != nil {
+			return selected, nil
+		}
 	}
 	compareLoad := func(a, b *writer) int { return compareLiveLoad(a, b, ownRetention) }
 	if pending.isRepair {
 		key.isRepair, key.block, compareLoad = true, pending.Sequence/maxExtentLength, compareRepairLoad
 	}
-	hasSpace := func(w *writer) bool { return w.disk.getAvailableBytes() >= size }
 	current := s.routes[key]
 	if current != nil && current.disk.isPreferred(now) && hasSpace(current) {
 		return current, nil
@@ -67,6 +72,17 @@ func (s *Store) routeWrite(pending *write, now time.Time) (*writer, error) {
 		selected.routedBytesPerSecond += float64(size) / max(pending.End.Sub(pending.Start), time.Millisecond).Seconds()
 	}
 	return selected, nil
+}
+
+// findJournalWriter gives each journalStep of video to the next usable disk, or returns nil. One disk at a time is written, and
+// the encoder reads several at once. Its columns drift apart in time, so it seeks for most segments.
+func (s *Store) findJournalWriter(end clock.Time, isUsable func(*writer) bool) *writer {
+	for offset := range s.disks {
+		if w := s.disks[(int(end/clock.Time(journalStep))+offset)%len(s.disks)].liveWriter; isUsable(w) {
+			return w
+		}
+	}
+	return nil
 }
 
 func (s *Store) listWorkingWriters(isRepair bool, now time.Time) (writers []*writer) {

@@ -102,7 +102,7 @@ func (d *disk) scrubVolume(v *volume, budget *int64) {
 // known to be intact.
 func (d *disk) listSuspectSegments(v *volume, segments []locatedSegment, size int64) []locatedSegment {
 	start := segments[0].entry.offset
-	data, err := d.readVolumeRange(d.store.ctx, v, start, size)
+	data, err := d.readVolumeRange(d.store.ctx, classRepair, v, start, size)
 	if err != nil {
 		return segments
 	}

@@ -32,6 +32,8 @@ type SequenceRange struct {
 
 // Sweep reads many segments with the repair share of every disk at once.
 type Sweep struct {
+	// IsEncoding selects the encoder's share instead.
+	IsEncoding bool
 	// Ranges are in the order of their importance. Each disk takes its volumes in the order in which they first have a
 	// range, and reads all ranges of a volume in file order.
 	Ranges []SequenceRange
@@ -42,6 +44,13 @@ type Sweep struct {
 	// Deliver gets each verified segment, or the error of its read. The body is valid only during the call. Calls for
 	// different disks are concurrent.
 	Deliver func(rangeIndex int, item segment.Segment, err error)
+}
+
+func (s *Sweep) getClass() ioClass {
+	if s.IsEncoding {
+		return classEncoding
+	}
+	return classRepair
 }
 
 // sweptExtent is the part of an extent that a range selects.
@@ -129,7 +138,7 @@ func (d *disk) sweepVolume(ctx context.Context, sweep *Sweep, extents []sweptExt
 		var loaded loadedExtent
 		var err error
 		if time.Now().After(sweep.Deadline) ||
-			!runTimed(part.rangeIndex, func(ctx context.Context) { loaded, err = d.store.loadExtent(ctx, part.extent, classRepair) }) {
+			!runTimed(part.rangeIndex, func(ctx context.Context) { loaded, err = d.store.loadExtent(ctx, part.extent, sweep.getClass()) }) {
 			return false
 		} else if err != nil {
 			sweep.Deliver(part.rangeIndex, segment.Segment{}, err)
@@ -150,7 +159,7 @@ func (d *disk) sweepVolume(ctx context.Context, sweep *Sweep, extents []sweptExt
 		if time.Now().After(sweep.Deadline) || !runTimed(first.rangeIndex, func(ctx context.Context) {
 			size := last.entry.offset + int64(last.entry.size) - first.entry.offset
 			// deliverRead finds the cause of a failure.
-			read.data, _ = d.readVolumeRange(ctx, first.loaded.extent.volume, first.entry.offset, size)
+			read.data, _ = d.readVolumeRange(ctx, sweep.getClass(), first.loaded.extent.volume, first.entry.offset, size)
 		}) {
 			read.data.Release()
 			return false
@@ -195,7 +204,7 @@ func (s *Store) deliverRead(ctx context.Context, sweep *Sweep, read sweepRead) {
 			continue
 		}
 		readContext, cancel := context.WithTimeout(ctx, sweepReadTimeout)
-		item, err := s.findAndRead(readContext, streamKey{header.Camera, header.Epoch}, header.Sequence, classRepair)
+		item, err := s.findAndRead(readContext, streamKey{header.Camera, header.Epoch}, header.Sequence, sweep.getClass())
 		cancel()
 		sweep.Deliver(swept.rangeIndex, item, err)
 		item.Body.Release()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/base/fairqueue"
@@ -188,8 +189,12 @@ func (w *writer) waitForSignal(awaited signal, timeout <-chan time.Time) {
 func (w *writer) commitWrites(writes []*write, size int64) {
 	d, s := w.disk, w.disk.store
 	if w.isRepair {
-		// This cannot fail: the context never ends, and the empty key has no other waiter.
-		release, _ := d.ioScheduler.acquire(context.Background(), classRepair, "", size)
+		class := classRepair
+		if slices.ContainsFunc(writes, func(pending *write) bool { return pending.isNewRow }) {
+			class = classEncoding
+		}
+		// This cannot fail: the context never ends, and the empty key has few other waiters.
+		release, _ := d.ioScheduler.acquire(context.Background(), class, "", size)
 		defer release()
 	}
 	s.mutex.Lock()
