@@ -46,7 +46,15 @@ func ComputeDigest(s Segment) Digest {
 
 // Verify checks that s has the body from which the digest was computed.
 func (d Digest) Verify(s Segment) error {
-	if _, _, err := splitBody(s); err != nil || len(d) != highwayhash.Size+highwayhash.Size128 {
+	if _, _, err := splitBody(s); err != nil {
+		return err
+	}
+	return d.VerifyBytes(s)
+}
+
+// VerifyBytes is Verify for a body that is derived from ciphertext, and has no tag or nonce of its own.
+func (d Digest) VerifyBytes(s Segment) error {
+	if len(d) != highwayhash.Size+highwayhash.Size128 {
 		return describeMismatch(s.Header, "size")
 	}
 	hash := highwayhash.Sum128(s.Body.Bytes, d[:highwayhash.Size])

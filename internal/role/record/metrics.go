@@ -1,9 +1,13 @@
 package record
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/role/record/repair"
 )
 
 // collector reads the metrics from the stores at each scrape, so that the write path updates none.
@@ -55,6 +59,18 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"single_domain_bytes", "Video whose copies share a failure domain.", float64(report.SingleDomainBytes)},
 		{"copied_bytes", "Video copied in the current or latest repair.", float64(report.CopiedBytes)},
 		{"time_left_seconds", "Estimated time until nothing is pending.", report.TimeLeft.Seconds()},
+	})
+	counters, decodedBytes, stripes := &repair.Counters{}, int64(0), cmp.Or(report.Parity, &cluster.ParityReport{})
+	if repairer := c.role.repairer.Load(); repairer != nil {
+		counters, decodedBytes = &repairer.Counters, repairer.Stripes.DecodedBytes.Load()
+	}
+	sendSamples(output, "faircam_parity_", nil, []sample{
+		{"coded_bytes", "Video that survives any two machines through parity. One node counts each stripe.", float64(stripes.CodedBytes)},
+		{"row_bytes", "The parity of that video.", float64(stripes.ParityBytes)},
+		{"encoded_bytes_total", "Video whose parity this node has computed.", float64(counters.EncodedBytes.Load())},
+		{"uncoded_bytes_total", "Video in this node's journal that keeps its second copy instead.", float64(counters.UncodedBytes.Load())},
+		{"rebuilt_bytes_total", "Video and parity that this node has decoded or moved to restore stripes.", float64(counters.RebuiltBytes.Load())},
+		{"decoded_bytes_total", "Video that this node has decoded for readers.", float64(decodedBytes)},
 	})
 }
 

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -126,5 +127,34 @@ func TestCallIsNotAnsweredByAnotherNodeAtTheSameAddress(t *testing.T) {
 			require.Equal(t, protocol.StatusUnavailable, response.Status)
 			require.Contains(t, response.Message, expected)
 		}
+	})
+}
+
+func TestRepairReadsOfAllPeersShareOneLimitThatNoPeerKeeps(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		network := nodetest.NewMemoryNetwork(t)
+		var runningCount atomic.Int64
+		Serve(network.NewEnv(t, serverName, cluster.RoleRecord).Server,
+			func(ctx context.Context, _ rpc.Peer, request protocol.Request, reply func(protocol.Response)) {
+				if request.Camera == "hung" {
+					runningCount.Add(1)
+					defer runningCount.Add(-1)
+					<-ctx.Done()
+				}
+				reply(protocol.Response{Status: protocol.StatusOK})
+			})
+		clients := make([]*Client, 4)
+		for index := range clients {
+			clients[index] = NewClient(network.NewEnv(t, fmt.Sprint("record-", index+1), cluster.RoleRecord).Client, singleAddress{})
+			defer clients[index].Close()
+		}
+		for index := range maxRepairReads + 1 {
+			startCall(clients[1+index%3], serverName, protocol.Request{Kind: protocol.KindRead, Mode: protocol.ReadForRepair, Camera: "hung"})
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(t, maxRepairReads, runningCount.Load())
+		require.Equal(t, protocol.StatusOK, (<-startCall(clients[0], serverName, protocol.Request{Kind: protocol.KindRead})).Status, "a viewer's read")
+		response := <-startCall(clients[0], serverName, protocol.Request{Kind: protocol.KindRead, Mode: protocol.ReadForRepair})
+		require.Equal(t, protocol.StatusOK, response.Status, response.Message)
 	})
 }

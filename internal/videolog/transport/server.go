@@ -17,6 +17,10 @@ const (
 	maxConcurrentQueries = 256
 )
 
+// maxRepairReads bounds, over all connections, the reads for repair that run or wait for their response to be sent. Every
+// rebuilding node of a cluster can be waiting for the one with the slowest link.
+const maxRepairReads = 32
+
 // Both ends read the write lane only at their process's ticks, so that all peers' segments, announcements and answers
 // share one wakeup (journal/shared-tick.md). A client that expects no answer looks only for the end of its connection.
 const (
@@ -32,6 +36,7 @@ type Handler func(ctx context.Context, peer rpc.Peer, request protocol.Request, 
 
 // Serve registers the handler of this node's replication requests.
 func Serve(server *rpc.Server, handler Handler) {
+	repairSlots := make(chan struct{}, maxRepairReads)
 	readStreamProtocol.Handle(server, rpc.FromCapture.Or(rpc.FromRecord).Or(rpc.FromGateway),
 		func(ctx context.Context, conn *rpc.FrameConn) {
 			serveReadStream(ctx, conn, handler)
@@ -42,7 +47,10 @@ func Serve(server *rpc.Server, handler Handler) {
 			s := &session{
 				peer: conn.Peer(), conn: conn, handler: handler, responses: newSendQueue[protocol.Response](),
 				readSlots: make(chan struct{}, maxConcurrentReads), querySlots: make(chan struct{}, maxConcurrentQueries),
+				repairSlots: repairSlots,
 			}
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
+			s.cancel = cancel
 			s.group.Go(func() {
 				_ = s.responses.sendItems(ctx, conn)
 				_ = conn.Close()
@@ -54,7 +62,6 @@ func Serve(server *rpc.Server, handler Handler) {
 				s.dispatchRequest(ctx, received.ID, received.Value)
 			})
 			cancel()
-			_ = conn.Close()
 			s.group.Wait()
 		})
 }
@@ -66,6 +73,8 @@ type session struct {
 	handler               Handler
 	responses             *sendQueue[protocol.Response]
 	readSlots, querySlots chan struct{}
+	repairSlots           chan struct{} // of all sessions
+	cancel                context.CancelFunc
 	group                 sync.WaitGroup
 }
 
@@ -80,12 +89,31 @@ func (s *session) dispatchRequest(ctx context.Context, id uint64, request protoc
 		s.handler(ctx, s.peer, request, s.buildReply(id, nil))
 		return
 	case readLane:
+		if request.Mode == protocol.ReadForRepair {
+			s.dispatchRepairRead(ctx, id, request)
+			return
+		}
 		slots = s.readSlots
 	case queryLane:
 	}
 	select {
 	case slots <- struct{}{}:
 		s.group.Go(func() { s.handler(ctx, s.peer, request, s.buildReply(id, func() { <-slots })) })
+	case <-ctx.Done():
+	}
+}
+
+// dispatchRepairRead ends the session if the read keeps its shared slot until its caller has given up.
+func (s *session) dispatchRepairRead(ctx context.Context, id uint64, request protocol.Request) {
+	select {
+	case s.repairSlots <- struct{}{}:
+		timeout := time.AfterFunc(CallTimeout, s.cancel)
+		s.group.Go(func() {
+			s.handler(ctx, s.peer, request, s.buildReply(id, func() {
+				timeout.Stop()
+				<-s.repairSlots
+			}))
+		})
 	case <-ctx.Done():
 	}
 }

@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/cluster/rpc"
@@ -23,16 +27,32 @@ const (
 	// decodeTimeout lets a reader try the other row before its own call times out.
 	decodeTimeout     = transport.CallTimeout / 2
 	cachedSourceCount = 4096
+	// laneMemoryBytes bounds what the decodes of one lane have buffered or requested.
+	laneMemoryBytes = 48 << 20
+	// shardWindowBytes bounds what one decode has requested of a shard, unless one segment is larger.
+	shardWindowBytes = ChunkSize
+	// repairHedgeDelay keeps a slow disk from setting the rate of a rebuild.
+	repairHedgeDelay = time.Second
 )
+
+// lane has the connections and the memory of viewers or of repair, so that neither queues behind the other.
+type lane struct {
+	client *transport.Client
+	memory *semaphore.Weighted
+	// hedgeDelay is the time after which a decode reads one more shard than it needs.
+	hedgeDelay time.Duration
+}
 
 // Decoder rebuilds bytes of a stripe from the other shards. It fetches only whole copies, so decoding cannot recurse. It
 // implements protocol.CodedStore.
 type Decoder struct {
 	*Index
+	// DecodedBytes counts what Read has decoded.
+	DecodedBytes atomic.Int64
+
 	name      string // of this node
 	directory protocol.Directory
-	// Repair has connections of its own, so that a viewer's reads do not queue behind it.
-	clients map[protocol.ReadMode]*transport.Client
+	lanes     map[protocol.ReadMode]lane
 	// sources has the node that served the last segment of an epoch or a row.
 	sources *lru.Cache[parity.EpochID, string]
 }
@@ -40,15 +60,16 @@ type Decoder struct {
 // NewDecoder returns the decoder of the node with that name. The caller closes it.
 func NewDecoder(index *Index, name string, client *rpc.Client, directory protocol.Directory) *Decoder {
 	sources, _ := lru.New[parity.EpochID, string](cachedSourceCount) // It fails only for a size below 1.
-	return &Decoder{Index: index, name: name, directory: directory, sources: sources, clients: map[protocol.ReadMode]*transport.Client{
-		0: transport.NewClient(client, directory), protocol.ReadForRepair: transport.NewClient(client, directory),
+	return &Decoder{Index: index, name: name, directory: directory, sources: sources, lanes: map[protocol.ReadMode]lane{
+		0:                      {transport.NewClient(client, directory), semaphore.NewWeighted(laneMemoryBytes), 0},
+		protocol.ReadForRepair: {transport.NewClient(client, directory), semaphore.NewWeighted(laneMemoryBytes), repairHedgeDelay},
 	}}
 }
 
 // Close closes the decoder's connections.
 func (d *Decoder) Close() {
-	for _, client := range d.clients {
-		client.Close()
+	for _, lane := range d.lanes {
+		lane.client.Close()
 	}
 }
 
@@ -62,13 +83,21 @@ func (d *Decoder) Read(ctx context.Context, mode protocol.ReadMode, camera strin
 	id, failures := parity.EpochID{Camera: camera, Epoch: epoch}, error(nil)
 	for _, piece := range d.listPiecesWith(camera, epoch, sequence) {
 		manifest, err := d.GetManifest(ctx, piece.stripe)
-		var body []byte
+		var body *bufferpool.Buffer
 		if err == nil {
 			column, bytes, _ := manifest.Locate(id, sequence)
-			body, err = d.rebuildRange(ctx, shardRange{manifest, column, bytes, 0})
+			target := shardRange{manifest, column, bytes, 0}
+			err = d.runWithMemory(ctx, target, func(sums [parity.RowCount][]byte) error {
+				data, err := d.rebuildRange(ctx, target, sums)
+				if err == nil {
+					body = bufferpool.Copy(data)
+					d.DecodedBytes.Add(bytes.Size)
+				}
+				return err
+			})
 		}
 		if err == nil {
-			return segment.Segment{Header: manifest.FindEntry(id, sequence).Header, Body: bufferpool.Copy(body)}, nil
+			return segment.Segment{Header: manifest.FindEntry(id, sequence).Header, Body: body}, nil
 		}
 		failures = errors.Join(failures, err)
 	}
@@ -100,142 +129,177 @@ type shardRange struct {
 	mode     protocol.ReadMode // of the reads of whole copies
 }
 
-// ReadForRepair returns bytes of a shard, from its holders or else from the other shards. In a column, bytes consists of
-// whole entries. The caller releases the result. readBytes estimates what was read for it.
-func (d *Decoder) ReadForRepair(ctx context.Context, manifest *parity.Manifest, shard int,
-	bytes parity.Range) (_ *bufferpool.Buffer, readBytes int64, _ error) {
-	selected := shardRange{manifest, shard, bytes, protocol.ReadForRepair}
-	if parts := d.fetchShard(ctx, selected); parts != nil {
-		defer releaseSegments(parts)
-		return joinParts(selected, parts), bytes.Size, nil
-	}
-	data, err := d.rebuildRange(ctx, selected)
-	if err != nil {
-		return nil, 0, err
-	}
-	return bufferpool.Copy(data), bytes.Size * int64(len(manifest.Columns)+1), nil
+// ReadForRepair passes bytes of a shard to consume, from its holders or else from the other shards. In a column, bytes
+// consists of whole entries. readBytes estimates what was read for it.
+func (d *Decoder) ReadForRepair(ctx context.Context, manifest *parity.Manifest, shard int, bytes parity.Range,
+	consume func([]byte) error) (readBytes int64, err error) {
+	target := shardRange{manifest, shard, bytes, protocol.ReadForRepair}
+	err = d.runWithMemory(ctx, target, func(sums [parity.RowCount][]byte) (err error) {
+		data := sums[0]
+		if readBytes = bytes.Size; !d.fetchShard(ctx, target, func(part storedPart, body []byte) {
+			start := part.Offset - bytes.Offset
+			copy(data[max(start, 0):], body[max(-start, 0):])
+		}) {
+			readBytes *= int64(len(manifest.Columns))
+			if data, err = d.rebuildRange(ctx, target, sums); err != nil {
+				return err
+			}
+		}
+		return consume(data)
+	})
+	return readBytes, err
 }
 
-// joinParts returns the selected bytes of a row, or of whole entries, from the result of fetchShard.
-func joinParts(selected shardRange, parts []segment.Segment) *bufferpool.Buffer {
-	joined, skippedBytes := bufferpool.Get(int(selected.bytes.Size)), int64(0)
-	if selected.shard >= len(selected.manifest.Columns) {
-		skippedBytes = selected.bytes.Offset % ChunkSize
+// runWithMemory reserves all that a decode can need at once, so decodes never wait for each other while they hold memory. It
+// passes two buffers of the target's size to decode.
+func (d *Decoder) runWithMemory(ctx context.Context, target shardRange, decode func(sums [parity.RowCount][]byte) error) error {
+	reservedBytes, memory := parity.RowCount*target.bytes.Size, d.lanes[target.mode].memory
+	for _, source := range d.listSources(target) {
+		reservedBytes += computeWindowBytes(listStoredParts(source))
 	}
-	rest := joined.Bytes
-	for _, part := range parts {
-		rest, skippedBytes = rest[copy(rest, part.Body.Bytes[skippedBytes:]):], 0
+	reservedBytes = min(reservedBytes, laneMemoryBytes)
+	if err := memory.Acquire(ctx, reservedBytes); err != nil {
+		return fmt.Errorf("wait for the memory to decode stripe %x: %w", target.manifest.ID, err)
 	}
-	return joined
+	defer memory.Release(reservedBytes)
+	var sums [parity.RowCount][]byte
+	for row := range sums {
+		buffer := bufferpool.Get(int(target.bytes.Size))
+		defer buffer.Release()
+		sums[row] = buffer.Bytes
+	}
+	return decode(sums)
 }
 
-func releaseSegments(segments []segment.Segment) {
-	for _, item := range segments {
-		item.Body.Release()
-	}
-}
-
-// rebuildRange asks for every other shard, which is one more than it needs, and uses those that are complete first.
-func (d *Decoder) rebuildRange(ctx context.Context, target shardRange) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type fetchedShard struct {
-		shardRange
-		parts []segment.Segment
-	}
-	columnCount, results := len(target.manifest.Columns), make(chan fetchedShard)
+// listSources returns the other shards. A remote row is last, since a decode needs all but one.
+func (d *Decoder) listSources(target shardRange) (sources []shardRange) {
+	columnCount := len(target.manifest.Columns)
 	for shard := range columnCount + parity.RowCount {
-		if selected := target; shard != target.shard {
-			selected.shard = shard
-			go func() {
-				parts := d.fetchShard(ctx, selected)
-				select {
-				case results <- fetchedShard{selected, parts}:
-				case <-ctx.Done():
-					releaseSegments(parts)
-				}
-			}()
+		if shard >= columnCount && target.manifest.FirstRowHolders[1] == d.name {
+			shard = 2*columnCount + 1 - shard
+		}
+		if source := target; shard != target.shard {
+			source.shard = shard
+			sources = append(sources, source)
 		}
 	}
-	bodies, rows, completeCount := map[*parity.Entry][]byte{}, [parity.RowCount][]byte{}, 0
-	for pendingCount := columnCount + parity.RowCount - 1; pendingCount > 0 && completeCount < columnCount; pendingCount-- {
-		var result fetchedShard
-		select {
-		case result = <-results:
-		case <-ctx.Done():
-			return nil, fmt.Errorf("read the shards of stripe %x: %w", target.manifest.ID, ctx.Err())
-		}
-		if result.parts == nil {
-			continue
-		}
-		defer releaseSegments(result.parts)
-		if completeCount++; result.shard >= columnCount {
-			row := joinParts(result.shardRange, result.parts)
-			defer row.Release()
-			rows[result.shard-columnCount] = row.Bytes
-			continue
-		}
-		entries := target.manifest.ListEntries(result.shard, target.bytes)
-		for index := range entries {
-			bodies[&entries[index]] = result.parts[index].Body.Bytes
-		}
-	}
-	source := parity.Source{
-		GetBody: func(entry *parity.Entry) []byte { return bodies[entry] }, GetRow: func(row int) []byte { return rows[row] },
-	}
-	if target.shard >= columnCount {
-		return target.manifest.RebuildRow(target.shard-columnCount, target.bytes, source)
-	}
-	return target.manifest.RebuildBodies(target.shard, target.bytes, source)
+	return sources
 }
 
-// storedPart is a segment or a chunk of a row, with the node that had it first.
+// rebuildRange adds each part to sums as it arrives, and returns a slice of them.
+func (d *Decoder) rebuildRange(ctx context.Context, target shardRange, sums [parity.RowCount][]byte) ([]byte, error) {
+	fetchContext, cancel := context.WithCancel(ctx)
+	rebuilder, sources := target.manifest.NewRebuilder(target.shard, target.bytes, sums), d.listSources(target)
+	columnCount, results, hasFailure := len(target.manifest.Columns), make(chan bool, len(sources)), make(chan struct{})
+	var mutex sync.Mutex
+	var fetches sync.WaitGroup
+	for index, source := range sources {
+		fetches.Go(func() {
+			if index >= columnCount {
+				select {
+				case <-hasFailure:
+				case <-time.After(d.lanes[target.mode].hedgeDelay):
+				case <-fetchContext.Done():
+				}
+			}
+			results <- d.fetchShard(fetchContext, source, func(part storedPart, body []byte) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if source.shard >= columnCount {
+					rebuilder.AddRowPart(source.shard-columnCount, part.Offset, body)
+				} else {
+					rebuilder.AddBody(part.EpochID, part.sequence, body, part.checksum)
+				}
+			})
+		})
+	}
+	for completeCount, failedCount := 0, 0; completeCount < columnCount && failedCount < parity.RowCount; {
+		if <-results {
+			completeCount++
+		} else if failedCount++; failedCount == 1 {
+			close(hasFailure)
+		}
+	}
+	cancel()
+	fetches.Wait()
+	data, err := rebuilder.Finish()
+	if err != nil {
+		return nil, errors.Join(err, ctx.Err())
+	}
+	return data, nil
+}
+
+// storedPart is a segment or a chunk of a row, with its bytes in the shard and the node that had it first.
 type storedPart struct {
 	parity.EpochID
-	sequence    uint64
+	parity.Range
+	sequence uint64
+	// checksum is zero for a chunk, whose header has it.
+	checksum    uint32
 	firstHolder string
 	// membersOf is an epoch whose nodeset has every holder.
 	membersOf parity.EpochID
-	isIntact  func(segment.Segment) bool
+}
+
+func (p storedPart) isIntact(item segment.Segment) bool {
+	if item.Body == nil || item.Camera != p.Camera || item.Epoch != p.Epoch || item.Sequence != p.sequence || int64(len(item.Body.Bytes)) != p.Size {
+		return false
+	} else if _, _, isRow := volume.ParseRowName(p.Camera); isRow {
+		p.checksum = item.CRC32C
+	}
+	return segment.ComputeChecksum(item.Body.Bytes) == p.checksum
 }
 
 func listStoredParts(selected shardRange) (parts []storedPart) {
 	m := selected.manifest
 	if row := selected.shard - len(m.Columns); row >= 0 {
-		end := selected.bytes.Offset + selected.bytes.Size
+		id, end := parity.EpochID{Camera: getRowName(&m.Stripe), Epoch: uint32(row)}, selected.bytes.Offset+selected.bytes.Size
 		for offset := selected.bytes.Offset / ChunkSize * ChunkSize; offset < end; offset += ChunkSize {
-			parts = append(parts, storedPart{
-				parity.EpochID{Camera: getRowName(&m.Stripe), Epoch: uint32(row)}, getChunkSequence(offset), m.FirstRowHolders[row],
-				m.Columns[0][0].EpochID, func(item segment.Segment) bool {
-					return int64(len(item.Body.Bytes)) == min(ChunkSize, m.RowBytes-offset) && segment.ComputeChecksum(item.Body.Bytes) == item.CRC32C
-				},
-			})
+			bytes := parity.Range{Offset: offset, Size: min(ChunkSize, m.RowBytes-offset)}
+			parts = append(parts, storedPart{id, bytes, getChunkSequence(offset), 0, m.FirstRowHolders[row], m.Columns[0][0].EpochID})
 		}
 		return parts
 	}
 	for _, entry := range m.ListEntries(selected.shard, selected.bytes) {
 		id := parity.EpochID{Camera: entry.Camera, Epoch: entry.Epoch}
-		parts = append(parts, storedPart{id, entry.Sequence, entry.FirstHolder, id, func(item segment.Segment) bool {
-			return entry.MatchesBody(item.Body.Bytes)
-		}})
+		_, bytes, _ := m.Locate(id, entry.Sequence)
+		parts = append(parts, storedPart{id, bytes, entry.Sequence, entry.StoredChecksum, entry.FirstHolder, id})
 	}
 	return parts
 }
 
-// fetchShard returns the verified segments or chunks that overlap the selected bytes, or nil if one is missing.
-func (d *Decoder) fetchShard(ctx context.Context, selected shardRange) []segment.Segment {
+// computeWindowBytes returns the most that fetchShard has requested of parts at a time.
+func computeWindowBytes(parts []storedPart) int64 {
+	var totalBytes, largestBytes int64
+	for _, part := range parts {
+		totalBytes, largestBytes = totalBytes+part.Size, max(largestBytes, part.Size)
+	}
+	return min(totalBytes, max(largestBytes, shardWindowBytes))
+}
+
+// fetchShard passes the verified segments or chunks that overlap the selected bytes to consume, concurrently. A body is valid
+// only during that call. It stops at the first that is missing.
+func (d *Decoder) fetchShard(ctx context.Context, selected shardRange, consume func(storedPart, []byte)) (isComplete bool) {
 	parts := listStoredParts(selected)
-	segments := make([]segment.Segment, len(parts))
-	var fetches sync.WaitGroup
-	for index, part := range parts {
-		fetches.Go(func() { segments[index] = d.fetchPart(ctx, part, selected.mode) })
+	window := semaphore.NewWeighted(computeWindowBytes(parts))
+	fetches, ctx := errgroup.WithContext(ctx)
+	for _, part := range parts {
+		if window.Acquire(ctx, part.Size) != nil {
+			_ = fetches.Wait() // The shard is incomplete in any case.
+			return false
+		}
+		fetches.Go(func() error {
+			item := d.fetchPart(ctx, part, selected.mode)
+			if item.Body == nil {
+				return volume.ErrNotFound
+			}
+			consume(part, item.Body.Bytes)
+			item.Body.Release()
+			window.Release(part.Size)
+			return nil
+		})
 	}
-	fetches.Wait()
-	if slices.ContainsFunc(segments, func(item segment.Segment) bool { return item.Body == nil }) {
-		releaseSegments(segments)
-		return nil
-	}
-	return segments
+	return fetches.Wait() == nil
 }
 
 // fetchPart asks the members in turn, and returns no body if none has the part. A repair skips those that are down.
@@ -247,7 +311,7 @@ func (d *Decoder) fetchPart(ctx context.Context, part storedPart, mode protocol.
 	for _, name := range append([]string{previous, part.firstHolder}, epoch.Nodeset...) {
 		switch node, found := d.directory.GetNode(name); {
 		case !found || node.IsDeclaredDead() || slices.Contains(upNodes, name) || slices.Contains(downNodes, name):
-		case node.DownSince == 0 && d.clients[mode].GetSilence(name, protocol.KindRead) < decodeTimeout:
+		case node.DownSince == 0 && d.lanes[mode].client.GetSilence(name, protocol.KindRead) < decodeTimeout:
 			upNodes = append(upNodes, name)
 		case mode != protocol.ReadForRepair:
 			downNodes = append(downNodes, name)
@@ -257,7 +321,7 @@ func (d *Decoder) fetchPart(ctx context.Context, part storedPart, mode protocol.
 		item := d.readCopy(ctx, name, protocol.Request{
 			Kind: protocol.KindRead, Camera: part.Camera, Epoch: part.Epoch, Sequence: part.sequence, Mode: mode,
 		})
-		if item.Body != nil && item.Camera == part.Camera && item.Epoch == part.Epoch && item.Sequence == part.sequence && part.isIntact(item) {
+		if part.isIntact(item) {
 			d.sources.Add(part.EpochID, name)
 			return item
 		}
@@ -276,7 +340,7 @@ func (d *Decoder) readCopy(ctx context.Context, name string, request protocol.Re
 		item, _ = d.store.Read(ctx, request.Camera, request.Epoch, request.Sequence)
 	default:
 		answers := make(chan segment.Segment, 1)
-		d.clients[request.Mode].Call(name, request, func(response protocol.Response) { answers <- response.Segment })
+		d.lanes[request.Mode].client.Call(name, request, func(response protocol.Response) { answers <- response.Segment })
 		select {
 		case item = <-answers:
 		case <-ctx.Done():

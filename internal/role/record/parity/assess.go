@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/fnv"
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 
 // rowPeriod is the capture time whose rebuilt rows go to one node, which joins all their epochs.
 const rowPeriod = 12 * time.Hour
+
+// maxFreedCandidateCount bounds the attempts of planTransfers, which all fail while the cluster lacks space or domains.
+const maxFreedCandidateCount = 2 * RowCount
 
 // Transfer gives a part of a stripe to a node. The sender copies it from a whole copy or rebuilds it. It first adds the
 // destination to the nodeset of the span's epoch, or for a row to that of every epoch of the stripe.
@@ -85,7 +89,7 @@ func (s *Survey) Assess(stripe *Stripe) Assessment {
 	}
 	for tolerance := s.Required; tolerance > result.Tolerance; tolerance-- {
 		if transfers, isComplete := planner.planTransfers(tolerance, true); isComplete {
-			result.Transfers, result.IsPending = planner.reserveSpace(transfers), true
+			result.Transfers, result.IsPending = listTransfers(transfers), true
 			return result
 		}
 	}
@@ -94,7 +98,7 @@ func (s *Survey) Assess(stripe *Stripe) Assessment {
 		result.IsShortOfSpace = true
 		_, result.ExcusesSecondCopy = planner.planTransfers(ToleratesMachines, false)
 		transfers, _ := planner.planTransfers(Degraded, true)
-		result.Transfers = planner.reserveSpace(slices.DeleteFunc(transfers, func(next part) bool { return next.IsRow() }))
+		result.Transfers = listTransfers(slices.DeleteFunc(transfers, func(next part) bool { return next.IsRow() }))
 		result.IsPending = result.ExcusesSecondCopy ||
 			slices.ContainsFunc(parts, func(next part) bool { return !next.IsRow() && len(next.holders) == 0 })
 	}
@@ -199,32 +203,71 @@ func (p *planner) countIncompleteShards() int {
 }
 
 func (p *planner) isSatisfied(tolerance Tolerance) bool {
-	if len(p.keepHolders(newAssignment(tolerance))) == 0 {
+	if len(p.keepHolders(newAssignment(tolerance), nil)) == 0 {
 		return true
 	}
 	transfers, isComplete := p.consolidateShards(tolerance, false)
 	return isComplete && len(transfers) == 0
 }
 
-// keepHolders assigns each part to its first holder, or else to another one, and returns the parts that are left.
-func (p *planner) keepHolders(shards *assignment) (remaining []part) {
-	for _, next := range p.parts {
-		index := slices.IndexFunc(next.holders, func(node *Node) bool { return node.Name == next.firstHolder })
-		if index < 0 || shards.assignFirst(next.holders[index:index+1], next.shard) == nil {
-			remaining = append(remaining, next)
-		}
+// keepHolders assigns each part to a holder that is not on one of freedMachines, and returns the parts that are left. Parts
+// with one holder come first, since the others have a choice. Those prefer their first holder.
+func (p *planner) keepHolders(shards *assignment, freedMachines []string) []part {
+	remaining := slices.Clone(p.parts)
+	for _, pass := range []struct{ needsOneHolder, needsFirstHolder bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+		remaining = slices.DeleteFunc(remaining, func(next part) bool {
+			return (!pass.needsOneHolder || len(next.holders) == 1) && slices.ContainsFunc(next.holders, func(node *Node) bool {
+				return (!pass.needsFirstHolder || node.Name == next.firstHolder) && !slices.Contains(freedMachines, node.Machine) &&
+					shards.assignFirst([]*Node{node}, next.shard) != nil
+			})
+		})
 	}
-	return slices.DeleteFunc(remaining, func(next part) bool { return shards.assignFirst(next.holders, next.shard) != nil })
+	return remaining
 }
 
-// planTransfers returns parts with their destinations. It moves only the parts without a valid holder if it can. Extra
-// copies can make that impossible, by letting one column occupy the spare machines.
+// planTransfers returns parts with their destinations. It moves only the parts without a valid holder if it can. In a small
+// cluster a stripe can use every machine, so it then frees one that shares its column. Extra copies can make even that
+// impossible, by letting one column occupy the spare machines.
 func (p *planner) planTransfers(tolerance Tolerance, needsSpace bool) (transfers []part, isComplete bool) {
+	if transfers, isComplete = p.placeParts(tolerance, needsSpace, nil); isComplete || tolerance == Degraded {
+		return transfers, isComplete
+	}
+	sharing := p.listSharingMachines()
+	sharing = sharing[:min(len(sharing), maxFreedCandidateCount)]
+	for count := 1; count <= RowCount; count++ {
+		for first := 0; first+count <= len(sharing); first++ {
+			if transfers, isComplete = p.placeParts(tolerance, needsSpace, sharing[first:first+count]); isComplete {
+				return transfers, true
+			}
+		}
+	}
+	return p.consolidateShards(tolerance, needsSpace)
+}
+
+// listSharingMachines returns the machines that serve a column together with another, from the one with the fewest bytes.
+func (p *planner) listSharingMachines() []string {
+	shards, machineCounts, bytes := newAssignment(ToleratesMachines), map[int]int{}, map[string]int64{}
+	p.keepHolders(shards, nil)
+	for _, shard := range shards.shardByMachine {
+		machineCounts[shard]++
+	}
+	for _, next := range p.parts {
+		for _, holder := range next.holders {
+			if shard, found := shards.shardByMachine[holder.Machine]; found && shard == next.shard && machineCounts[shard] > 1 {
+				bytes[holder.Machine] += next.bytes
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Keys(bytes), func(a, b string) int { return cmp.Or(cmp.Compare(bytes[a], bytes[b]), cmp.Compare(a, b)) })
+}
+
+// placeParts finds a destination for each part that keepHolders leaves.
+func (p *planner) placeParts(tolerance Tolerance, needsSpace bool, freedMachines []string) (transfers []part, isComplete bool) {
 	shards, reservedBytes := newAssignment(tolerance), map[*Node]int64{}
-	remaining := p.keepHolders(shards)
+	remaining := p.keepHolders(shards, freedMachines)
 	for _, next := range remaining {
 		candidates := p.listCandidates(next, func(node *Node) bool {
-			return !needsSpace || node.SpareBytes-reservedBytes[node] >= next.bytes
+			return !slices.Contains(next.holders, node) && (!needsSpace || node.SpareBytes-reservedBytes[node] >= next.bytes)
 		}, func(node *Node) int64 { // A machine that serves the shard already leaves the others free.
 			if shard, isUsed := shards.shardByMachine[node.Machine]; isUsed && shard == next.shard {
 				return 0
@@ -234,12 +277,11 @@ func (p *planner) planTransfers(tolerance Tolerance, needsSpace bool) (transfers
 		if destination := shards.assignFirst(candidates, next.shard); destination != nil {
 			next.Destination, reservedBytes[destination] = destination.Name, reservedBytes[destination]+next.bytes
 			transfers = append(transfers, next)
+		} else if tolerance != Degraded {
+			return nil, false
 		}
 	}
-	if isComplete = len(transfers) == len(remaining); isComplete || tolerance == Degraded {
-		return transfers, isComplete
-	}
-	return p.consolidateShards(tolerance, needsSpace)
+	return transfers, len(transfers) == len(remaining)
 }
 
 // consolidateShards gives each shard to one machine, preferably the one that lacks the fewest of its bytes.
@@ -297,9 +339,8 @@ func (p *planner) listCandidates(moved part, isEligible func(*Node) bool, getCos
 	return candidates
 }
 
-func (p *planner) reserveSpace(parts []part) (transfers []Transfer) {
+func listTransfers(parts []part) (transfers []Transfer) {
 	for _, next := range parts {
-		p.survey.findNode(next.Destination).SpareBytes -= next.bytes
 		next.Bytes = next.bytes
 		transfers = append(transfers, next.Transfer)
 	}

@@ -203,3 +203,46 @@ func TestStripeThatNoChangeAffectsIsStillHealthy(t *testing.T) {
 		require.True(t, p.survey.FindChanges(earlier.survey).Affects(&p.Stripe) || p.survey.Assess(&p.Stripe).AllowsDrop)
 	})
 }
+
+func TestShardIsRebuiltFromPartsInAnyOrderBesideAPartlyMissingShard(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	p := packStripe(t, 7, 8, 5, func() int { return 1 + random.IntN(solveStepBytes) })
+	rows, err := p.computeRows(Range{Size: p.RowBytes}, p.getBody)
+	require.NoError(t, err)
+	for range 300 {
+		shards := random.Perm(len(p.Columns) + RowCount)
+		target, partial := shards[0], shards[1]
+		selected, expected := Range{Offset: 1000, Size: p.RowBytes - 2000}, []byte(nil)
+		if target < len(p.Columns) {
+			selected.Offset = p.offsets[target][1]
+			for _, entry := range p.Entries[target][1:] {
+				expected = append(expected, p.getBody(&entry)...)
+			}
+			selected.Size = int64(len(expected))
+		} else {
+			expected = rows[target-len(p.Columns)][selected.Offset:][:selected.Size]
+		}
+		rebuilder := p.NewRebuilder(target, selected, [RowCount][]byte{make([]byte, selected.Size), make([]byte, selected.Size)})
+		var additions []func()
+		for _, shard := range shards[1:] {
+			var parts []func()
+			if row := shard - len(p.Columns); row >= 0 {
+				const partBytes = 50_000
+				for offset := selected.Offset / partBytes * partBytes; offset < selected.Offset+selected.Size; offset += partBytes {
+					parts = append(parts, func() { rebuilder.AddRowPart(row, offset, rows[row][offset:min(offset+partBytes, p.RowBytes)]) })
+				}
+			} else {
+				for _, entry := range p.ListEntries(shard, selected) {
+					parts = append(parts, func() { rebuilder.AddBody(entry.getEpochID(), entry.Sequence, p.getBody(&entry), entry.StoredChecksum) })
+				}
+			}
+			additions = append(additions, slices.DeleteFunc(parts, func(func()) bool { return shard == partial && random.IntN(2) == 0 })...)
+		}
+		for _, index := range random.Perm(len(additions)) {
+			additions[index]()
+		}
+		actual, err := rebuilder.Finish()
+		require.NoError(t, err)
+		require.True(t, slices.Equal(expected, actual), "shard %d beside shard %d", target, partial)
+	}
+}

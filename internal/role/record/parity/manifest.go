@@ -194,6 +194,13 @@ func newManifest(stripe Stripe, entries [][]Entry) *Manifest {
 	return m
 }
 
+// IsEncrypted reports whether every entry is ciphertext, so that the rows reveal no video.
+func (m *Manifest) IsEncrypted() bool {
+	return !slices.ContainsFunc(m.Entries, func(column []Entry) bool {
+		return slices.ContainsFunc(column, func(entry Entry) bool { return !entry.Encrypted })
+	})
+}
+
 // Encode returns the bytes that are stored with each row.
 func (m *Manifest) Encode() []byte {
 	encoded := encodedManifest{manifestVersion, m.WindowEnd, m.OwnRetention, m.FirstRowHolders, make([][]encodedPiece, len(m.Columns))}

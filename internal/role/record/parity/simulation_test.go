@@ -62,7 +62,7 @@ const slowDrop mutation = "slow_drop"
 
 // firstFailingSeeds says where the search for a failure starts, so that it is short while the simulation is unchanged.
 var firstFailingSeeds = map[mutation]uint64{
-	dropAfterBothRows: 148, dropAfterOneRow: 13, rowConfirmedBeforeFsync: 4, noDomainLimit: 1, machinesOnlyWithoutDeclaration: 1,
+	dropAfterBothRows: 1717, dropAfterOneRow: 13, rowConfirmedBeforeFsync: 4, noDomainLimit: 1, machinesOnlyWithoutDeclaration: 1,
 	oldJournalCopyDeleted: 0, journalCopyDeletedOnFullDisk: 40, destinationOutsideNodeset: 2, tailOmitsCodedSegments: 14,
 	fenceIgnored: 3, expiryBySegment: 0, stripeSpansWindows: 0, reclaimIgnoresHolds: 11, reclaimTimeReadAfterAudit: 113,
 	reclaimIgnoresWithdrawnStripes: 36, unrecoverableStripeDelaysReclaim: 2521, heldVideoHasTwoCopies: 0, noWithdrawal: 79,

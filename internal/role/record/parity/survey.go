@@ -45,7 +45,8 @@ type Node struct {
 	IsLeaving bool
 	// IsDrained means that the node is Awaited for hours, and not for seconds.
 	IsDrained bool
-	// SpareBytes is what repair may still write. Assess deducts its transfers.
+	// SpareBytes is what repair may write now. Assess plans each stripe as if it were the first, and the caller deducts what
+	// it transfers: the spare space of an empty node grows as it receives old video, which expires before recording needs it.
 	SpareBytes int64
 	// Data and Journal have the ordered runs of the whole copies.
 	Data, Journal map[EpochID][]segment.Run

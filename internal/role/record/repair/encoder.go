@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/tick"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/segment"
@@ -27,7 +26,7 @@ const (
 	maxJournalWindowCount = 3
 	minJournalAge         = time.Minute
 	// encodePassBytes of each row are computed from one sweep of the journal.
-	encodePassBytes = 32 * coded.ChunkSize
+	encodePassBytes = 16 * coded.ChunkSize
 	// maxPendingChunkCount bounds the chunks of the local row that are not yet durable.
 	maxPendingChunkCount = 8
 )
@@ -58,6 +57,7 @@ func (r *Repairer) encodeJournal(ctx context.Context, journal volume.Journal) er
 	}
 	epochs, groups, window := r.groupEntries(entries, isCoded)
 	if r.GetTime().Sub(journal.WindowEnd) > max(maxJournalWindowCount*window, minJournalAge) {
+		r.countUncodedBytes(entries, func(segment.Header) bool { return false })
 		journal.Keep()
 		return nil
 	}
@@ -76,7 +76,16 @@ func (r *Repairer) encodeJournal(ctx context.Context, journal volume.Journal) er
 	if ctx.Err() != nil {
 		return nil // The next start continues.
 	}
+	r.countUncodedBytes(entries, isCoded)
 	return errors.Join(err, journal.CopyUncodedSegments(ctx, isCoded))
+}
+
+func (r *Repairer) countUncodedBytes(entries []volume.JournalEntry, isCoded func(segment.Header) bool) {
+	for _, entry := range entries {
+		if !isCoded(entry.Header) {
+			r.Counters.UncodedBytes.Add(int64(entry.StoredSize))
+		}
+	}
 }
 
 // groupEntries returns the entries that are in no stripe, with their epochs, and the longest window of all entries.
@@ -137,7 +146,10 @@ func (r *Repairer) storeStripe(ctx context.Context, manifest *parity.Manifest, a
 	ctx, cancel := context.WithCancel(ctx) // Its end closes the connection.
 	defer cancel()
 	writer, local := coded.NewRowWriter(manifest), newRowAppender(r.Store.AppendNewRow)
-	stream := newCopyStream(cluster.RepairTarget{Name: manifest.FirstRowHolders[1], Address: address}, frameNewRow)
+	stream := newCopyStream(cluster.RepairTarget{Name: manifest.FirstRowHolders[1], Address: address}, frameRowChunk)
+	if !manifest.IsEncrypted() {
+		stream.kind = frameRowPart
+	}
 	sendChunk := func(item segment.Segment) error {
 		defer item.Body.Release()
 		return r.writeSegment(ctx, stream, item)
@@ -149,13 +161,15 @@ func (r *Repairer) storeStripe(ctx context.Context, manifest *parity.Manifest, a
 			_ = local.wait() // The first error is the one to report.
 			r.Stripes.DropRows(writer.GetRowName())
 			err = fmt.Errorf("store stripe %x with node %q: %w", manifest.ID, stream.destination.Name, err)
+		} else {
+			r.Counters.EncodedBytes.Add(manifest.SumDataBytes())
 		}
 	}()
-	buffer := bufferpool.Get(parity.RowCount * int(min(encodePassBytes, manifest.RowBytes)))
-	defer buffer.Release()
+	passBytes := parity.RowCount * int(min(encodePassBytes, manifest.RowBytes))
+	r.rowBuffer = slices.Grow(r.rowBuffer[:0], passBytes)[:passBytes]
 	for offset := int64(0); offset < manifest.RowBytes; offset += encodePassBytes {
 		size := min(encodePassBytes, manifest.RowBytes-offset)
-		rows := [parity.RowCount][]byte{buffer.Bytes[:size], buffer.Bytes[size:][:size]}
+		rows := [parity.RowCount][]byte{r.rowBuffer[:size], r.rowBuffer[size:][:size]}
 		if err := r.computeRows(ctx, manifest, parity.Range{Offset: offset, Size: size}, rows); err != nil {
 			return err
 		}
@@ -166,6 +180,7 @@ func (r *Repairer) storeStripe(ctx context.Context, manifest *parity.Manifest, a
 	if err := errors.Join(writer.WriteMetadata(0, local.appendChunk), local.wait()); err != nil {
 		return err
 	}
+	stream.kind = frameRowPart
 	if err := errors.Join(r.Stripes.LoadRow(ctx, writer.GetRowName(), 0), writer.WriteMetadata(1, sendChunk)); err != nil {
 		return err
 	}
@@ -188,7 +203,7 @@ func (r *Repairer) computeRows(ctx context.Context, manifest *parity.Manifest, b
 	builder := manifest.NewRowBuilder(bytes, rows)
 	var mutex sync.Mutex
 	r.Store.RunSweep(ctx, volume.Sweep{
-		Ranges: ranges, Deadline: time.Now().Add(time.Hour), IsNeeded: func(int) bool { return true },
+		IsEncoding: true, Ranges: ranges, Deadline: time.Now().Add(time.Hour), IsNeeded: func(int) bool { return true },
 		Deliver: func(_ int, item segment.Segment, err error) {
 			if err != nil {
 				return // Finish reports the missing body.

@@ -15,9 +15,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/role/record/volume"
 	"github.com/faircam/faircam/internal/videolog/protocol"
@@ -420,5 +422,30 @@ func TestShardsThatWaitForTheirMachineCountAsPendingBytes(t *testing.T) {
 		time.Sleep(time.Second)
 		pendingBytes, _ := c.sumReports()
 		require.GreaterOrEqual(t, pendingBytes, int64(codedVideoBytes/len(codedCameras)))
+	})
+}
+
+func TestReceiverRefusesBodiesThatWereChangedOutsideTLS(t *testing.T) {
+	runCodedCluster(t, codedNodes, func(t *testing.T, c *testCluster) {
+		env, body := c.members["encoder"].env, []byte("row")
+		chunk := segment.Segment{Body: bufferpool.Copy(body), Header: segment.Header{
+			Camera: volume.FormatRowName(0, "stripe"), Sequence: 2, Size: uint32(len(body)), CRC32C: segment.ComputeChecksum(body),
+		}}
+		shard := c.makeSegment(env.Cipher, "0", 1)
+		shard.Body.Bytes[0] ^= 1
+		for message, write := range map[string]func(*rpc.FrameConn) error{
+			"authentication tag": func(conn *rpc.FrameConn) error { return writeSegmentFrame(conn, frameShard, shard) },
+			"digest": func(conn *rpc.FrameConn) error { // An attacker can keep the checksum.
+				original := segment.Segment{Body: bufferpool.Copy([]byte("old"))}
+				return conn.WriteFrameWithCiphertext(frameRowChunk, append(segment.AppendHeader(nil, chunk.Header), segment.ComputeDigest(original)...), chunk.Body)
+			},
+		} {
+			conn, err := copyProtocol.Dial(t.Context(), env.Client, c.members["partner"].env.Config.Advertise)
+			require.NoError(t, err)
+			require.NoError(t, write(conn))
+			require.ErrorContains(t, finishStream(conn), message)
+			require.NoError(t, conn.Close())
+		}
+		require.Zero(t, c.members["partner"].store.GetStatus()[0].WrittenSegments)
 	})
 }

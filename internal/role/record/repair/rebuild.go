@@ -27,10 +27,10 @@ import (
 const rebuildRow rpc.Method[rowRequest, rpc.Empty] = "repair.v1/RebuildRow"
 
 const (
-	// A batch reads rebuildBatchBytes of each other shard, each from one disk, and takes about 90 MB of memory.
+	// A batch reads rebuildBatchBytes of each other shard, each from one disk. The decoder bounds the memory of all batches.
 	rebuildBatchBytes = 4 * coded.ChunkSize
-	// maxReadingBatchCount bounds the memory of a node, for which many others may request rows at once.
-	maxReadingBatchCount = 3
+	// maxRebuiltRowCount bounds the manifests and unsynced chunks of a node, from which many others may request rows at once.
+	maxRebuiltRowCount = 2
 	// maxRebuiltStripeCount stripes at a time, from unrelated windows, keep the disks of the other machines busy.
 	maxRebuiltStripeCount = 6
 	// A row has rowBatchCount batches in flight.
@@ -63,7 +63,9 @@ func (r *round) rebuildShards(ctx context.Context) bool {
 	for _, next := range r.stripes.repairs {
 		for _, transfer := range next.Transfers {
 			name := transfer.Destination
-			if streams[name] == nil {
+			if !r.stripes.survey.reserveSpace(transfer) {
+				continue
+			} else if streams[name] == nil {
 				streams[name] = newCopyStream(cluster.RepairTarget{Name: name, Address: r.stripes.survey.addresses[name]}, frameShard)
 			}
 			if transfer.IsRow() {
@@ -155,16 +157,11 @@ func (r *round) sendSpan(ctx context.Context, transfer stripeTransfer, stream *c
 }
 
 func (r *Repairer) readBatch(ctx context.Context, manifest *parity.Manifest, shard int, batch parity.Range, consume func([]byte) error) error {
-	if err := r.readingBatches.Acquire(ctx, 1); err != nil {
-		return err
+	readBytes, err := r.Stripes.ReadForRepair(ctx, manifest, shard, batch, consume)
+	if err == nil {
+		r.Counters.RebuiltBytes.Add(batch.Size)
 	}
-	data, readBytes, err := r.Stripes.ReadForRepair(ctx, manifest, shard, batch)
-	r.readingBatches.Release(1)
-	if err != nil {
-		return err
-	}
-	defer data.Release()
-	return errors.Join(consume(data.Bytes), waitForBytes(ctx, r.decodeLimiter, int(readBytes)))
+	return errors.Join(err, waitForBytes(ctx, r.decodeLimiter, int(readBytes)))
 }
 
 // requestRow gives up on a destination whose failure would otherwise delay the rounds for rowTimeout.
@@ -191,7 +188,11 @@ func (r *round) requestRow(ctx context.Context, transfer stripeTransfer, stream 
 func (r *Repairer) serveRowRequest(ctx context.Context, request rowRequest) (rpc.Empty, error) {
 	if request.Row < 0 || request.Row >= parity.RowCount {
 		return rpc.Empty{}, fmt.Errorf("row %d is outside 0 to %d", request.Row, parity.RowCount-1)
-	} else if !r.syncView(ctx) { // The caller has just added this node to the stripe's epochs.
+	} else if err := r.rebuiltRows.Acquire(ctx, 1); err != nil {
+		return rpc.Empty{}, err
+	}
+	defer r.rebuiltRows.Release(1)
+	if !r.syncView(ctx) { // The caller has just added this node to the stripe's epochs.
 		return rpc.Empty{}, errors.New("control does not answer")
 	}
 	manifest, err := r.Stripes.FetchManifest(ctx, request.Source, request.Name, request.SourceRow)

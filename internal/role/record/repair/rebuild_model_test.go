@@ -20,7 +20,7 @@ import (
 	"github.com/faircam/faircam/internal/role/record/parity"
 )
 
-// codedModel is one window of 6,000 uneven cameras on 65 converged machines in twelve racks, placed and packed by the product.
+// codedModel is one window of uneven cameras on converged machines, placed and packed by the product.
 type codedModel struct {
 	*survey
 	manifests []*parity.Manifest
@@ -31,8 +31,7 @@ const (
 	modelWindowSeconds = 32
 )
 
-func newCodedModel() *codedModel {
-	const machineCount, rackCount, cameraCount = 65, 12, 6000
+func newCodedModel(machineCount, rackCount, cameraCount int) *codedModel {
 	m, nodes, random := &codedModel{survey: newSurvey(nil, true)}, map[string]cluster.Node{}, rand.New(rand.NewPCG(1, 2))
 	for index := range machineCount {
 		for _, role := range []cluster.Role{cluster.RoleCapture, cluster.RoleRecord} {
@@ -106,9 +105,9 @@ func (m *codedModel) computeRebuildTime(t testing.TB, lost string) (lostBytes fl
 				seconds["send "+reader] += size / copyRate
 				seconds["receive "+transfer.Destination] += size / copyRate
 			}
-			// A batch reads every other shard, and a segment beyond each end of its range half of the time.
+			// A batch reads all other shards but one, and a segment beyond each end of its range half of the time.
 			shardBytes := size * (1 + 500e3/rebuildBatchBytes)
-			seconds["decode "+reader] += size * float64(len(stripe.Columns)+1) / (copyRate * decodeRateFactor)
+			seconds["decode "+reader] += size * float64(len(stripe.Columns)) / (copyRate * decodeRateFactor)
 			for _, column := range stripe.Columns {
 				for _, piece := range column {
 					readBytes := shardBytes * float64(piece.Bytes) / float64(stripe.RowBytes)
@@ -130,10 +129,78 @@ func (m *codedModel) computeRebuildTime(t testing.TB, lost string) (lostBytes fl
 func BenchmarkModelledRebuild(b *testing.B) {
 	var machineHours, diskHours float64
 	for _, lost := range []string{"record-0", "record-23", "record-46"} {
-		lostBytes, duration := newCodedModel().computeRebuildTime(b, lost)
+		lostBytes, duration := newCodedModel(65, 12, 6000).computeRebuildTime(b, lost)
 		// A node rotates its writes over all disks, so a full disk of 8 TB has its share of each group.
 		machineHours, diskHours = max(machineHours, duration.Hours()), max(diskHours, duration.Hours()*8e12*0.9/lostBytes)
 	}
 	b.ReportMetric(machineHours, "machine-h")
 	b.ReportMetric(diskHours, "disk-h")
+}
+
+// eraseMachine returns the bytes that a machine had, and the transfers that restore the tolerance of every stripe.
+func (m *codedModel) eraseMachine(t *testing.T, lost string, presence parity.Presence) (lostBytes int64, transfers []parity.Transfer) {
+	m.nodes[lost].Presence, m.nodes[lost].Data = presence, map[parity.EpochID][]segment.Run{}
+	for _, manifest := range m.manifests {
+		stripe := &manifest.Stripe
+		for row, name := range stripe.FirstRowHolders {
+			if m.nodes[name].Rows[parity.RowID{Stripe: stripe.ID, Row: row}] = name != lost; name == lost {
+				lostBytes += stripe.RowBytes
+			}
+		}
+		for piece := range stripe.ListPieces() {
+			if piece.FirstHolder == lost {
+				lostBytes += piece.Bytes
+			}
+		}
+		assessment := m.Assess(stripe)
+		transfers = append(transfers, assessment.Transfers...)
+		for _, transfer := range assessment.Transfers {
+			destination, epochs := m.nodes[transfer.Destination], []parity.EpochID{transfer.Span.EpochID}
+			if span := transfer.Span; transfer.IsRow() {
+				destination.Rows[parity.RowID{Stripe: stripe.ID, Row: transfer.Row}], epochs = true, stripe.ListEpochs()
+			} else {
+				destination.Data[span.EpochID] = append(destination.Data[span.EpochID], segment.Run{First: span.First, Last: span.Last})
+				slices.SortFunc(destination.Data[span.EpochID], func(a, b segment.Run) int { return cmp.Compare(a.First, b.First) })
+			}
+			for _, id := range epochs {
+				if epoch := m.Epochs[id]; !slices.Contains(epoch.Nodeset, destination.Name) {
+					epoch.Nodeset = append(epoch.Nodeset, destination.Name)
+					m.Epochs[id] = epoch
+				}
+			}
+		}
+		require.True(t, m.Assess(stripe).AllowsDrop)
+	}
+	return lostBytes, transfers
+}
+
+// The machine that is freed for a lost column has at most half of its own.
+func TestRebuildInSmallClusterTakesLittleMoreSpaceThanWasLost(t *testing.T) {
+	t.Parallel()
+	for _, shape := range [][3]int{{14, 14, 150}, {14, 14, 560}, {10, 10, 100}, {18, 18, 300}} {
+		var lostBytes, movedBytes int64
+		for index := range shape[0] {
+			bytes, transfers := newCodedModel(shape[0], shape[1], shape[2]).eraseMachine(t, fmt.Sprint("record-", index), parity.Lost)
+			lostBytes += bytes
+			for _, transfer := range transfers {
+				movedBytes += transfer.Bytes
+			}
+		}
+		t.Logf("%v: %.2f", shape, float64(movedBytes)/float64(lostBytes))
+		require.Less(t, float64(movedBytes), 1.5*float64(lostBytes), shape)
+	}
+}
+
+// Control offers an empty node only what recording will never need. More follows as it receives video that expires before then.
+func TestErasedMachineGetsItsOwnShardsBackThroughLittleSpareSpace(t *testing.T) {
+	t.Parallel()
+	for index := range 14 {
+		m, erased := newCodedModel(14, 14, 560), fmt.Sprint("record-", index)
+		m.nodes[erased].SpareBytes = slices.MaxFunc(m.manifests, func(a, b *parity.Manifest) int { return cmp.Compare(a.RowBytes, b.RowBytes) }).RowBytes
+		lostBytes, transfers := m.eraseMachine(t, erased, parity.Answered)
+		for _, transfer := range transfers {
+			lostBytes -= transfer.Bytes
+		}
+		require.Zero(t, lostBytes, "nothing else is moved")
+	}
 }

@@ -82,16 +82,25 @@ type Config struct {
 	BytesPerSecond float64
 }
 
+// Counters are a node's totals since its start.
+type Counters struct {
+	// EncodedBytes is the video whose rows the node has computed. UncodedBytes is that of its journals which keeps its copy.
+	EncodedBytes, UncodedBytes atomic.Int64
+	// RebuiltBytes are shards that the node has decoded or moved.
+	RebuiltBytes atomic.Int64
+}
+
 // Repairer is one record node's part of repair.
 type Repairer struct {
 	Config
+	Counters Counters
 	// inventoryClient keeps its connections between rounds. Other calls do not queue behind its large replies.
 	inventoryClient *rpc.Client
 	sendLimiter     *rate.Limiter
 	receiveLimiter  *rate.Limiter
 	decodeLimiter   *rate.Limiter
 	receiveWindow   *semaphore.Weighted
-	readingBatches  *semaphore.Weighted
+	rebuiltRows     *semaphore.Weighted
 	roundRequests   chan struct{}
 	logLimiter      rate.Sometimes
 	// evacuationLimiter bounds the rounds that received copies start. The round that follows a requested one covers the rest.
@@ -110,6 +119,9 @@ type Repairer struct {
 	// receivedShardAt is the clock.Time at which the node last stored a rebuilt shard.
 	receivedShardAt atomic.Int64
 
+	// rowBuffer is the encoder's. The pool would drop it between two windows.
+	rowBuffer []byte
+
 	// Only rounds use these. failingSince has the members that are up and did not answer the last round.
 	memory          map[epochID]epochMemory
 	failingSince    map[string]time.Time
@@ -122,9 +134,9 @@ func New(server *rpc.Server, config Config) *Repairer {
 	r := &Repairer{
 		Config: config, sendLimiter: rate.NewLimiter(limit, burstBytes), receiveLimiter: rate.NewLimiter(limit, burstBytes),
 		inventoryClient: config.Client.Clone(), receiveWindow: semaphore.NewWeighted(receiveWindowBytes),
-		decodeLimiter:  rate.NewLimiter(min(limit*decodeRateFactor, rate.Inf), burstBytes),
-		readingBatches: semaphore.NewWeighted(maxReadingBatchCount),
-		roundRequests:  make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
+		decodeLimiter: rate.NewLimiter(min(limit*decodeRateFactor, rate.Inf), burstBytes),
+		rebuiltRows:   semaphore.NewWeighted(maxRebuiltRowCount),
+		roundRequests: make(chan struct{}, 1), logLimiter: rate.Sometimes{Interval: maxRoundTime},
 	}
 	r.reservation.refresh.Interval, r.evacuationLimiter.Interval = callTimeout, maxRetryInterval
 	r.retainedSpans.Store(&map[epochID]*RetainedSpans{})

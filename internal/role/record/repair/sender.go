@@ -128,7 +128,7 @@ func (r *Repairer) writeSegment(ctx context.Context, stream *copyStream, item se
 		stream.conn = conn
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 	}
-	return writeFrame(stream.conn, stream.kind, segment.AppendHeader(nil, item.Header), item.Body.Bytes)
+	return writeSegmentFrame(stream.conn, stream.kind, item)
 }
 
 // joinNodeset makes the destination a member of an epoch, where readers look for the copy. The caller holds stream.mutex.

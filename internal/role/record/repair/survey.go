@@ -107,6 +107,16 @@ func (s *survey) addTargets(targets *Targets) {
 	}
 }
 
+// reserveSpace reports whether a transfer fits beside the round's earlier ones.
+func (s *survey) reserveSpace(transfer parity.Transfer) bool {
+	destination := s.nodes[transfer.Destination]
+	if transfer.Bytes > max(destination.SpareBytes, 0) {
+		return false
+	}
+	destination.SpareBytes -= transfer.Bytes
+	return true
+}
+
 // listRowCandidates returns the answering nodes that are members of every surveyed epoch of a stripe.
 func (s *survey) listRowCandidates(stripe *parity.Stripe) (names []string) {
 	isFirst := true

@@ -25,9 +25,11 @@ const (
 	frameSegment byte = iota + 1 // an encoded header and the stored body
 	frameEnd                     // empty
 	frameResult                  // an error message, or empty when every segment is durable
-	// These are like frameSegment, since cluster.FormatVersion3.
-	frameShard  // a segment that restores a stripe
-	frameNewRow // a chunk of an encoder's second row, which is part of recording
+	// The others exist since cluster.FormatVersion3.
+	frameShard // the header of a segment that restores a stripe; its ciphertext follows outside TLS
+	// An encoder's second row is part of recording. Chunks that are sums of ciphertext bypass TLS too.
+	frameRowChunk // a header and the segment.Digest of the body, which follows
+	frameRowPart  // like frameSegment, for the metadata and for sums of plaintext
 )
 
 const (
@@ -64,6 +66,59 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 	return conn.ReadFrame()
 }
 
+// writeSegmentFrame does not retain the body.
+func writeSegmentFrame(conn *rpc.FrameConn, kind byte, item segment.Segment) error {
+	payload := segment.AppendHeader(nil, item.Header)
+	if !hasSeparateBody(kind, item.Header) {
+		return writeFrame(conn, kind, payload, item.Body.Bytes)
+	} else if kind == frameRowChunk {
+		payload = append(payload, segment.ComputeDigest(item)...)
+	}
+	return errors.Join(conn.SetWriteDeadline(time.Now().Add(frameTimeout)), conn.WriteFrameWithCiphertext(kind, payload, item.Body))
+}
+
+func hasSeparateBody(kind byte, header segment.Header) bool {
+	return kind == frameRowChunk || kind == frameShard && header.Encrypted
+}
+
+// receivedCopy has its share of Repairer.receiveWindow.
+type receivedCopy struct {
+	segment.Segment
+	kind   byte
+	digest segment.Digest
+	weight int64
+}
+
+// receiveCopy takes over the payload of a segment's frame. It waits for the rate limit and the window before it reads a
+// separate body, so any number of waiting senders take no memory. An error ends the stream.
+func (r *Repairer) receiveCopy(ctx context.Context, conn *rpc.FrameConn, kind byte, payload *bufferpool.Buffer) (receivedCopy, error) {
+	header, rest, err := segment.ParseHeader(payload.Bytes)
+	payload.Bytes = rest
+	received, size := receivedCopy{Segment: segment.Segment{Header: header, Body: payload}, kind: kind}, len(rest)
+	if hasSeparateBody(kind, header) {
+		if size, received.digest, received.Body = int(header.Size), slices.Clone(rest), nil; header.Encrypted {
+			size += segment.CipherOverhead
+		}
+		payload.Release()
+	}
+	if err == nil && (kind == frameSegment || kind == frameShard) {
+		err = waitForBytes(ctx, r.receiveLimiter, size)
+	}
+	if received.weight = min(int64(max(size, minSegmentWeight)), receiveWindowBytes); err == nil {
+		err = r.receiveWindow.Acquire(ctx, received.weight)
+	}
+	if err != nil || received.Body != nil {
+		return received, err
+	}
+	if err = conn.SetReadDeadline(time.Now().Add(frameTimeout)); err == nil {
+		received.Body, err = conn.ReadCiphertext(size)
+	}
+	if err != nil {
+		r.receiveWindow.Release(received.weight)
+	}
+	return received, err
+}
+
 // receiveCopies stores the segments of one stream. A refused segment does not stop the later ones.
 func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
 	var pending sync.WaitGroup
@@ -74,16 +129,22 @@ func (r *Repairer) receiveCopies(ctx context.Context, conn *rpc.FrameConn) {
 		if err != nil {
 			return
 		}
-		if kind != frameSegment && kind != frameShard && kind != frameNewRow {
+		if !slices.Contains([]byte{frameSegment, frameShard, frameRowChunk, frameRowPart}, kind) {
 			payload.Release()
 			break
 		}
-		if header, _, _ := segment.ParseHeader(payload.Bytes); isRow(header) {
-			rows[epochID{header.Camera, header.Epoch}] = true
+		received, err := r.receiveCopy(ctx, conn, kind, payload)
+		if err != nil {
+			received.Body.Release()
+			return
+		}
+		if isRow(received.Header) {
+			rows[epochID{received.Camera, received.Epoch}] = true
 		}
 		hasShard = hasShard || kind == frameShard
 		pending.Add(1)
-		r.storeCopy(ctx, kind, payload, func(err error) {
+		r.storeCopy(ctx, received, func(err error) {
+			r.receiveWindow.Release(received.weight)
 			if err != nil {
 				firstFailure.CompareAndSwap(nil, err.Error())
 			}
@@ -109,35 +170,28 @@ func isRow(header segment.Header) bool {
 	return found
 }
 
-// storeCopy takes over payload and calls done once.
-func (r *Repairer) storeCopy(ctx context.Context, kind byte, payload *bufferpool.Buffer, done func(error)) {
-	header, body, err := segment.ParseHeader(payload.Bytes)
-	payload.Bytes = body
-	item, weight := segment.Segment{Header: header, Body: payload}, int64(max(len(body), minSegmentWeight))
-	if err == nil && !isRow(header) { // The store verifies the checksum of a row.
-		err = errors.Join(r.checkPlacement(ctx, header), r.Cipher.Verify(item))
+// storeCopy takes over the body and calls done once.
+func (r *Repairer) storeCopy(ctx context.Context, received receivedCopy, done func(error)) {
+	var err error
+	if received.kind == frameRowChunk {
+		err = received.digest.VerifyBytes(received.Segment)
 	}
-	if err == nil && kind != frameNewRow {
-		err = waitForBytes(ctx, r.receiveLimiter, len(body))
-	}
-	if err == nil {
-		err = r.receiveWindow.Acquire(ctx, weight)
+	if !isRow(received.Header) { // The store verifies the checksum of a row.
+		err = errors.Join(err, r.checkPlacement(ctx, received.Header), r.Cipher.Verify(received.Segment))
 	}
 	if err != nil {
-		payload.Release()
+		received.Body.Release()
 		done(err)
 		return
 	}
-	isEvacuated := r.hasDecommissioningMember(header)
-	appendCopy := r.Store.AppendShard
-	switch kind {
+	isEvacuated, appendCopy := r.hasDecommissioningMember(received.Header), r.Store.AppendNewRow
+	switch received.kind {
 	case frameSegment:
 		appendCopy = r.Store.AppendRepaired
-	case frameNewRow:
-		appendCopy = r.Store.AppendNewRow
+	case frameShard:
+		appendCopy = r.Store.AppendShard
 	}
-	appendCopy(item, func(err error) {
-		r.receiveWindow.Release(weight)
+	appendCopy(received.Segment, func(err error) {
 		if isEvacuated { // If both holders leave, this node is the source of the second copy.
 			r.evacuationLimiter.Do(r.RequestRound)
 		}
