@@ -46,6 +46,7 @@ type Report struct {
 	Clocks   []ClockReport              `json:"clocks"`
 	Roles    map[cluster.Role]RoleUsage `json:"roles"`
 	Machines []MachineUsage             `json:"machines"`
+	Parity   ParityUsage                `json:"parity,omitzero"`
 	// SimulatorDelays describes each simulator whose cameras were faulty for a time, because it fell behind.
 	SimulatorDelays []string `json:"simulator_delays,omitempty"`
 	checker.Result
@@ -110,8 +111,8 @@ func buildReport(s scenario.Scenario, record *runRecord, maxObserverDelay time.D
 		InvalidReasons: slices.Concat(record.Errors, record.listUnconfirmedFaults()),
 		Scheduler:      record.Scheduler, Seed: record.Seed, Start: record.Start.UTC(), Seconds: run.End.Seconds(),
 		Attached: record.Attached, CPUCount: record.CPUCount, Roles: summarizeUsage(record.Processes, run),
-		Machines: summarizeMachines(record.Processes),
-		Result:   record.evaluateRun(), TargetsMet: true, Targets: []TargetResult{},
+		Machines: summarizeMachines(record.Processes), Parity: summarizeParity(record.Processes),
+		Result: record.evaluateRun(), TargetsMet: true, Targets: []TargetResult{},
 	}
 	report.checkObservers(maxObserverDelay)
 	report.checkSimulators(record)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"os"
@@ -48,6 +49,7 @@ type processSample struct {
 	// ElectionTime is the Unix time, in seconds of the cluster's clock, at which a control node last became the leader.
 	ElectionTime                                                           float64
 	HostBusySeconds, HostStolenSeconds, HostIOWaitSeconds, HostIdleSeconds float64
+	Parity                                                                 paritySample
 }
 
 // RoleUsage is what the processes of one role used.
@@ -146,6 +148,7 @@ func fetchMetrics(ctx context.Context, client *http.Client, url string) (process
 		`faircam_host_cpu_seconds_total{mode="iowait"}`: &sample.HostIOWaitSeconds,
 		`faircam_host_cpu_seconds_total{mode="idle"}`:   &sample.HostIdleSeconds,
 	}
+	maps.Copy(fields, sample.Parity.listFields())
 	scanner := bufio.NewScanner(io.LimitReader(response.Body, maxMetricsSize))
 	for scanner.Scan() {
 		line := scanner.Text()

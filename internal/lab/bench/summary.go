@@ -46,6 +46,7 @@ func writeSummary(output io.Writer, r *Report) {
 	writeHubMeasures(table, r)
 	writePhases(table, r.Phases)
 	writeMachines(table, r.Machines)
+	writeParity(table, r.Parity)
 	writeShards(table, r.Shards)
 	writeRoles(table, r)
 	writeTargets(table, r.Targets)
