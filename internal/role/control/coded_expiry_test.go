@@ -62,6 +62,38 @@ func TestEpochsFollowTheRetentionAndTheMachines(t *testing.T) {
 	})
 }
 
+func TestCodedEpochsLeaveAnEncoderThatTheirWriterKeepsAvoiding(t *testing.T) {
+	runCodedHarness(t, func(t *testing.T, h *harness) {
+		encoder, writer := h.getParity("0").Encoder, h.running[h.store.cameras["0"].Owner]
+		reportSlowNodes := func(duration time.Duration, names ...string) {
+			writer.Report.Capture.SlowRecordNodes = names
+			h.advanceTime(duration)
+		}
+		lastEpoch := h.store.cameras["0"].LastEpoch
+		for range 3 {
+			reportSlowNodes(memberDownTimeout/2, encoder)
+			reportSlowNodes(2 * time.Second)
+		}
+		require.Equal(t, lastEpoch, h.store.cameras["0"].LastEpoch, "a short slowdown costs no epoch")
+
+		reportSlowNodes(memberDownTimeout+5*time.Second, encoder)
+		reportSlowNodes(time.Minute) // The writer has no connection to it any more.
+		lastEpoch = h.store.cameras["0"].LastEpoch
+		h.advanceTime(exclusionDuration / 2)
+		require.Equal(t, lastEpoch, h.store.cameras["0"].LastEpoch)
+		for id := range h.store.cameras {
+			require.NotContains(t, []string{h.getParity(id).Encoder, h.getParity(id).Partner}, encoder)
+		}
+
+		var all []string
+		for _, node := range h.store.getLayout().ListNodes(cluster.RoleRecord) {
+			all = append(all, node.Name)
+		}
+		reportSlowNodes(3*memberDownTimeout, all...)
+		require.Equal(t, lastEpoch, h.store.cameras["0"].LastEpoch, "no group is better")
+	})
+}
+
 func TestRepairOfAStripeEndsAnOpenEpoch(t *testing.T) {
 	runCodedHarness(t, func(t *testing.T, h *harness) {
 		epoch, _ := h.store.cameras["0"].GetLatestEpoch()

@@ -38,6 +38,7 @@ func (p *nodesetPolicy) markOutdatedNodesets() {
 }
 
 func (s *nodesetScan) startScan() {
+	s.updateAvoidedNodes()
 	s.unscannedIDs = slices.AppendSeq(make([]string, 0, len(s.store.cameras)), maps.Keys(s.store.cameras))
 	s.usable = s.listUsableRecordNodes()
 	for _, name := range s.findNodesWithOldestVideo() {

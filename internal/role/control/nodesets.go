@@ -33,6 +33,7 @@ type nodesetPolicy struct {
 
 	// oneDomainUntil is set by checkStalledDomain.
 	oneDomainUntil time.Time
+	avoided        avoidedNodes
 }
 
 // listUsableRecordNodes returns the writable record nodes, and the active ones that may be restarting.
@@ -182,7 +183,7 @@ func (p *nodesetPolicy) chooseNodeset(camera *cluster.Camera, writer string) []s
 func (p *nodesetPolicy) chooseMembers(camera *cluster.Camera, writer string, isImport bool) ([]string, *cluster.ParityGroup) {
 	subset := p.omitFailingNodes(p.store.getLayout().getRecordSubset(writer))
 	if !isImport && p.getParityWindow(camera) != 0 {
-		if nodeset, parity := p.store.load.ChooseCodedNodeset(placement.CodedRequest{
+		if nodeset, parity := p.chooseCodedNodeset(placement.CodedRequest{
 			Topology: p.store.getLayout().Topology, Camera: camera, Writer: writer, Subset: subset, Failing: p.monitor.listFailingRecordNodes(),
 			ClusterRetention: p.store.header.Settings.Retention, NodesetSize: p.config.NodesetSize,
 		}); parity != nil {

@@ -15,20 +15,19 @@ func (p *nodesetPolicy) getParityWindow(camera *cluster.Camera) time.Duration {
 	return p.store.load.GetParityWindow(p.store.getLayout().Topology, camera, settings.Retention)
 }
 
-// needsOtherCode reports whether a new epoch would start or stop coding, or would have another window or column count.
+// needsOtherCode reports whether a new epoch would start or stop coding, would have another window or column count, or would
+// leave a group that its writer avoids.
 func (p *nodesetPolicy) needsOtherCode(camera *cluster.Camera, epoch *cluster.Epoch, remainingProposals *int) bool {
 	window, current := p.getParityWindow(camera), epoch.Parity
 	switch {
-	case current == nil && window == 0, current != nil && current.Window == window && current.ColumnCount == p.store.getLayout().GetCode().ColumnCount:
-		return false
-	case current != nil:
+	case current != nil && (current.Window != window || current.ColumnCount != p.store.getLayout().GetCode().ColumnCount):
 		return true
-	case *remainingProposals == 0:
+	case window == 0, current != nil && !p.avoided.hasExcludedRowHolder(epoch.Owner, current), *remainingProposals == 0:
 		return false
 	}
 	*remainingProposals--
 	_, proposed := p.chooseMembers(camera, epoch.Owner, false)
-	return proposed != nil
+	return proposed != nil && (current == nil || !p.avoided.hasExcludedRowHolder(epoch.Owner, proposed))
 }
 
 // rebalanceGroups renews epochs so that the parity groups have the right number and similar sizes. It reports whether it has
