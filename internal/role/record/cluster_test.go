@@ -29,7 +29,15 @@ type testCluster struct {
 	start     time.Time
 }
 
-// startCluster starts cameras with a mean of meanMbps, of which every tenth is four times the rest.
+// getCameraMbps makes every tenth camera send four times as much as the rest.
+func getCameraMbps(index int, meanMbps float64) float64 {
+	if index%10 == 0 {
+		return 4 * meanMbps / 1.3
+	}
+	return meanMbps / 1.3
+}
+
+// startCluster starts cameras with a mean of meanMbps.
 func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCount int, meanMbps float64,
 	recordArgs ...string) *testCluster {
 	options.EnableFaultInjection = true
@@ -47,10 +55,7 @@ func startCluster(t testing.TB, options launcher.Options, recordCount, cameraCou
 	c := &testCluster{Cluster: launchertest.StartCluster(t, options), t: t, start: time.Now()}
 	configs := simulator.NewDemoCameras(cameraCount)
 	for index := range configs {
-		configs[index].Main.BitrateMbps = meanMbps / 1.3
-		if index%10 == 0 {
-			configs[index].Main.BitrateMbps *= 4
-		}
+		configs[index].Main.BitrateMbps = getCameraMbps(index, meanMbps)
 	}
 	cameras, err := simulator.Start(simulator.Options{Seed: uint64(c.start.UnixNano()), Cameras: configs})
 	require.NoError(t, err)

@@ -17,6 +17,8 @@ const (
 	FlipBitFault = "flip_bit"
 	// PowerLossFault tears the unsynced video writes and kills the process.
 	PowerLossFault = "power_loss"
+	// ScheduledPowerLossFault takes vfs.PowerLoss, and kills the process at that operation.
+	ScheduledPowerLossFault = "scheduled_power_loss"
 )
 
 // powerLossExitDelay lets the reply to the injection leave. No write completes in the meantime.
@@ -32,6 +34,13 @@ func (r *role) registerFaults() {
 		err := r.faulty.CutPower()
 		time.AfterFunc(powerLossExitDelay, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGKILL) })
 		return err
+	})
+	node.RegisterFault(r.env, ScheduledPowerLossFault, func(loss vfs.PowerLoss) error {
+		r.volatile.SchedulePowerLoss(loss, func(nextChange string, err error) {
+			r.env.Logger.Warn("injected a power loss", "next_change", nextChange, "undo_error", err)
+			_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		})
+		return nil
 	})
 }
 

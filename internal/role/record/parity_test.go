@@ -115,16 +115,29 @@ func TestCodedVideoSurvivesTwoErasedMachinesTwice(t *testing.T) {
 	c.verifySegments(segments)
 }
 
-// sumCPUSeconds returns the CPU time of the running record nodes.
-func (c *testCluster) sumCPUSeconds() (total float64) {
+// listMetric returns the first sample of a metric on each running record node.
+func (c *testCluster) listMetric(name string) (values []float64) {
 	for _, node := range c.ListNodes(cluster.RoleRecord) {
+		if !node.IsRunning() {
+			continue
+		}
 		response, err := http.Get(node.MetricsURL + "/metrics")
 		require.NoError(c.t, err)
 		text, err := io.ReadAll(response.Body)
 		require.NoError(c.t, errors.Join(err, response.Body.Close()))
-		seconds, err := strconv.ParseFloat(string(regexp.MustCompile(`\nprocess_cpu_seconds_total (.*)`).FindSubmatch(text)[1]), 64)
-		require.NoError(c.t, err)
-		total += seconds
+		if match := regexp.MustCompile(`\n` + name + `(?:\{.*\})? (.*)`).FindSubmatch(text); match != nil {
+			value, err := strconv.ParseFloat(string(match[1]), 64)
+			require.NoError(c.t, err)
+			values = append(values, value)
+		}
+	}
+	require.NotEmpty(c.t, values, name)
+	return values
+}
+
+func (c *testCluster) sumMetric(name string) (total float64) {
+	for _, value := range c.listMetric(name) {
+		total += value
 	}
 	return total
 }
@@ -143,9 +156,9 @@ func BenchmarkParity(b *testing.B) {
 		b.Run(fmt.Sprint("retention_", retention), func(b *testing.B) {
 			c := startCluster(b, launcher.Options{DiskQuota: 200e9, Retention: retention}, 14, 150, 2)
 			c.recordFor(20 * time.Second)
-			start, initialSeconds := time.Now(), c.sumCPUSeconds()
+			start, initialSeconds := time.Now(), c.sumMetric("process_cpu_seconds_total")
 			b.ReportMetric(c.watchLag(func(api.Repair) bool { return time.Since(start) > 48*time.Second }), "lag-ms")
-			seconds, end := c.sumCPUSeconds()-initialSeconds, time.Now()
+			seconds, end := c.sumMetric("process_cpu_seconds_total")-initialSeconds, time.Now()
 			b.ReportMetric(seconds/(c.sumVideoBytes(end)-c.sumVideoBytes(start))*1e9, "cpu-s/GB")
 			for _, id := range c.cameraIDs {
 				require.NoError(b, c.API.RemoveCamera(b.Context(), id))

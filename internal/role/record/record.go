@@ -37,11 +37,13 @@ const maxSnapshotBytes = 4 << 30
 
 // role is a running record node.
 type role struct {
-	env     *node.Env
-	config  Config
-	faulty  *vfs.Faulty // nil without fault injection
-	store   *volume.Store
-	stripes *coded.Index
+	env    *node.Env
+	config Config
+	// faulty and volatile are nil without fault injection.
+	faulty   *vfs.Faulty
+	volatile *vfs.Volatile
+	store    *volume.Store
+	stripes  *coded.Index
 	// bytesPerSecond is the disk bandwidth offered to admission.
 	bytesPerSecond float64
 	unprovenDevice string // see cluster.Capacity
@@ -85,7 +87,8 @@ func Run(ctx context.Context, env *node.Env, config Config) error {
 func (r *role) openStore() (err error) {
 	var fileSystem vfs.FS = vfs.OS{Buffered: r.config.BufferedIO}
 	if r.env.Config.EnableFaultInjection {
-		r.faulty = vfs.NewFaulty(fileSystem)
+		r.volatile = vfs.NewVolatile(fileSystem)
+		r.faulty = vfs.NewFaulty(r.volatile)
 		fileSystem = r.faulty
 	}
 	start, directories := time.Now(), r.config.getDirectories(r.env.Config.DataDir)
