@@ -79,7 +79,7 @@ func TestCodedEpochsLeaveAnEncoderThatTheirWriterKeepsAvoiding(t *testing.T) {
 		reportSlowNodes(memberDownTimeout+5*time.Second, encoder)
 		reportSlowNodes(time.Minute) // The writer has no connection to it any more.
 		lastEpoch = h.store.cameras["0"].LastEpoch
-		h.advanceTime(exclusionDuration / 2)
+		h.advanceTime(5 * memberDownTimeout)
 		require.Equal(t, lastEpoch, h.store.cameras["0"].LastEpoch)
 		for id := range h.store.cameras {
 			require.NotContains(t, []string{h.getParity(id).Encoder, h.getParity(id).Partner}, encoder)
@@ -89,7 +89,10 @@ func TestCodedEpochsLeaveAnEncoderThatTheirWriterKeepsAvoiding(t *testing.T) {
 		for _, node := range h.store.getLayout().ListNodes(cluster.RoleRecord) {
 			all = append(all, node.Name)
 		}
-		reportSlowNodes(3*memberDownTimeout, all...)
+		reportSlowNodes(2*memberDownTimeout, all...) // The former encoder is now as good as any, and gets its share of the load.
+		lastEpoch = h.store.cameras["0"].LastEpoch
+		h.advanceTime(2 * memberDownTimeout)
+		require.NotNil(t, h.getParity("0"))
 		require.Equal(t, lastEpoch, h.store.cameras["0"].LastEpoch, "no group is better")
 	})
 }
