@@ -4,6 +4,11 @@
 // all members and ends at a majority, and a read unites enough members to meet every majority. Package publisher
 // writes a node's events and streams them, package store is one record node's database, and package feed merges the
 // streams of all publishers on a gateway.
+//
+// With two members, new events wait while one is down. A cursor passes a position only on evidence from that publisher;
+// until then the gateway keeps reading that range from the group. A gateway follows a publisher that is silent for 600 ms
+// through other nodes. One that reaches only one of two members, and no control or capture node, lists nothing newer, since
+// the group may have grown.
 package eventlog
 
 import (

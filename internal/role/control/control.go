@@ -4,6 +4,23 @@
 // leader also runs the only writer, which applies requests and the controller's decisions to its own
 // copy of the state and commits each batch in one transaction. Every transaction is conditional on the
 // revision of the one before, so a deposed leader can neither write nor answer a read.
+//
+// The writer yields after 25 ms or one step of maintenance. A leader whose read waits for a second appends an empty entry to
+// its log, so that a hung disk stops its heartbeats. One that applies nothing for 3 s hands over to a voter that has applied
+// more. A node has one heartbeat at a time on its connection to each control node, and followers relay it. The nodes of one
+// process share the capture node's frames. From 256 nodes on, followers also delay retries until an election, and serve the
+// views of record and detect nodes, and of gateways if there are over 12.
+//
+// A control node that starts without a leader votes with its log. A record node's later revision then proves a rollback,
+// which is handled like a recovery. Revisions are times, so a view counts as an ancestor only if the state has its leader up
+// to that revision. Every leader but a cluster's first numbers epochs from the Unix time of its election. No epoch opens
+// while two record nodes of a lost state are missing: fewer cannot be the only ones that know an acknowledged segment.
+//
+// The other nodes of a dead capture node's machine are down after 1.25 heartbeat intervals instead of 4, and meanwhile get
+// no new epoch if others can. The same holds for a failure domain whose capture nodes are all dead. If the leader's machine
+// or rack has a capture node, all heartbeats from outside it are 200 ms late, and some from two origins are 350 ms late, the
+// leader blames its own link. An origin is another rack, or a machine of its own rack. A node outside is then silent only 12
+// s after its last heartbeat.
 package control
 
 import (

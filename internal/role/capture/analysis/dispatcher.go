@@ -2,6 +2,22 @@
 // its method needs pictures. It finds motion itself; for any other method it samples into a one-frame
 // mailbox, which the Dispatcher sends to a detect node in DRR order as credit allows. The lane tracks the
 // detected objects and raises one alert for each.
+//
+// Detect nodes grant credit by demand. A frame times out after three times the median latency (80 ms to 1.5 s). A node is
+// suspended once a camera for which it failed succeeds elsewhere, and a draining one gets frames only while no other works.
+// Under overload, cameras that just reconnected yield first, for 10 s. The samples that a burst supersedes form a backlog
+// with a tracker of its own. A node keeps 32 MiB of them, thinning the largest backlog, and sends one at a time while no
+// current frame waits and no detector is saturated.
+//
+// The lane that publishes a camera's alerts hands that role to a new owner in a poll. The other lanes exchange recent alerts
+// with it, and store them under the same IDs if it cannot. An object at the position of one that was seen in the last 2 s
+// counts as the same. Lanes also copy their alerts' last positions into the memory of three members of the camera's nodeset,
+// for a successor that cannot reach them. No alert waits for that.
+//
+// A new lane fetches its predecessor's reference view and the background behind still objects, or all of it while an object
+// moves. If that node has none, it reads the copy of about 15 kB that each owner puts on the nodeset every 30 s and whenever
+// it is outdated, for an hour. If the last four epochs' nodesets have none, it reads its own file, which it replaces every
+// 30 s.
 package analysis
 
 import (
