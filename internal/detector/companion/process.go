@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/base/subprocess"
 )
@@ -20,11 +21,9 @@ const (
 	startTimeout = time.Minute
 	// CallTimeout is the time without a reply after which a decoder or a model has hung.
 	CallTimeout = 10 * time.Second
-	// socketBufferSize lets one write hold a picture.
-	socketBufferSize = 1 << 20
 	// timerSlack keeps the Go runtime's monitor thread from waking every 20 µs during a library call. A companion has no
 	// timer of its own.
-	timerSlack = 20 * time.Millisecond
+	timerSlack = time.Second
 )
 
 // ErrUnavailable means that the companion or a library that it needs is missing or refuses its
@@ -35,9 +34,8 @@ var ErrUnavailable = errors.New(programName + " cannot start")
 type Process struct {
 	command *exec.Cmd
 	cancel  context.CancelFunc
-	conn    *net.UnixConn
 	stderr  subprocess.TailBuffer
-	buffer  []byte
+	endpoint
 }
 
 func findProgram() (string, error) {
@@ -63,28 +61,21 @@ func Start(ctx context.Context, arguments ...string) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: install it in the directory of faircam (%w)", ErrUnavailable, err)
 	}
-	conn, childSocket, err := subprocess.NewSocketPair(socketBufferSize)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithCancel(ctx)
-	p := &Process{command: exec.CommandContext(ctx, path, arguments...), cancel: cancel, conn: conn}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	p := &Process{command: exec.CommandContext(ctx, path, arguments...), cancel: cancel}
 	subprocess.BindToParent(p.command)
 	p.command.Env = append(subprocess.ListPublicEnvironment(), "GOMAXPROCS=1")
-	p.command.Stdin, p.command.Stderr, p.command.WaitDelay = childSocket, &p.stderr, time.Second
-	err = subprocess.StartWithTimerSlack(p.command, timerSlack)
-	_ = childSocket.Close()
-	if err != nil {
-		cancel()
+	p.command.Stderr, p.command.WaitDelay = &p.stderr, time.Second
+	if err := p.startCommand(ctx); err != nil {
+		p.Close()
 		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOEXEC) { // such as a system without glibc
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		return nil, err
 	}
 	var first greeting
-	_ = conn.SetDeadline(time.Now().Add(startTimeout))
-	if _, err := readMessage(conn, &first, &p.buffer); err != nil {
+	_ = p.input.SetDeadline(time.Now().Add(startTimeout))
+	if _, err := p.readMessage(&first); err != nil {
 		return nil, p.closeWithError(err)
 	}
 	if first.Error != "" {
@@ -98,16 +89,37 @@ func Start(ctx context.Context, arguments ...string) (*Process, error) {
 	return p, nil
 }
 
+// startCommand connects p.endpoint to the command and starts it. The pipes are closed when ctx ends.
+func (p *Process) startCommand(ctx context.Context) error {
+	memory, err := subprocess.CreateMemoryFile(2 * maxPartSize)
+	if err != nil {
+		return err
+	}
+	defer memory.Close()
+	childInput, output, requestError := os.Pipe()
+	input, childOutput, replyError := os.Pipe()
+	defer childInput.Close()
+	defer childOutput.Close()
+	p.input, p.output = input, output
+	context.AfterFunc(ctx, func() { _, _ = input.Close(), output.Close() })
+	if err := errors.Join(requestError, replyError, p.mapMemory(int(memory.Fd()), false)); err != nil {
+		return err
+	}
+	p.command.Stdin, p.command.ExtraFiles = childInput, []*os.File{childOutput, memory}
+	return subprocess.StartWithTimerSlack(p.command, timerSlack)
+}
+
 // GetPID returns the process's ID, which is also that of its process group.
 func (p *Process) GetPID() int { return p.command.Process.Pid }
 
-// Call sends a request and decodes the reply. The returned payload is valid until the next call. After an
+// Call sends a request and decodes the reply. The returned payload is valid until the next call or Close. After an
 // error the process has been stopped.
 func (p *Process) Call(request any, payload []byte, reply any) ([]byte, error) {
-	_ = p.conn.SetDeadline(time.Now().Add(CallTimeout))
-	err := writeMessage(p.conn, request, payload)
+	deadline := time.Now().Add(CallTimeout)
+	_, _ = p.input.SetReadDeadline(deadline), p.output.SetWriteDeadline(deadline)
+	err := p.writeMessage(request, payload)
 	if err == nil {
-		payload, err = readMessage(p.conn, reply, &p.buffer)
+		payload, err = p.readMessage(reply)
 	}
 	if err != nil {
 		return nil, p.closeWithError(err)
@@ -119,6 +131,8 @@ func (p *Process) Call(request any, payload []byte, reply any) ([]byte, error) {
 func (p *Process) Close() {
 	p.cancel()
 	_ = p.command.Wait()
+	_ = unix.Munmap(p.memory) // It fails only for nil.
+	p.memory, p.inputArea, p.outputArea = nil, nil, nil
 }
 
 func (p *Process) closeWithError(cause error) error {

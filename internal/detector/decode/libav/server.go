@@ -42,10 +42,9 @@ type server struct {
 	frame, spare *frame
 	cpuTime      time.Duration // as of the last reply
 	decoders     map[uint64]*decoder
-	picture      []byte
 }
 
-// Serve answers decode.Request until the node closes the socket.
+// Serve answers decode.Request until the node closes the connection.
 func Serve() error {
 	s, err := newServer()
 	return companion.Serve(s.decodeFrames, err)
@@ -90,7 +89,7 @@ func (s *server) getDecoder(id uint64, codec media.Codec) (*decoder, error) {
 	return created, nil
 }
 
-func (s *server) decodeFrames(request decode.Request, payload []byte) (reply decode.Reply, picture []byte) {
+func (s *server) decodeFrames(request decode.Request, payload, output []byte) (reply decode.Reply, picture []byte) {
 	for _, id := range request.ClosedDecoders {
 		s.closeDecoder(id)
 	}
@@ -110,7 +109,7 @@ func (s *server) decodeFrames(request decode.Request, payload []byte) (reply dec
 	}
 	if hasPicture && request.NeedsPicture {
 		reply.Presentation = clock.Time(s.frame.pts)
-		if picture, err = s.scalePicture(active, image.Pt(request.Width, request.Height)); err != nil {
+		if picture, err = s.scalePicture(output, active, image.Pt(request.Width, request.Height)); err != nil {
 			reply.Error = err.Error()
 		}
 	}
@@ -145,8 +144,8 @@ func (s *server) receivePicture(active *decoder) bool {
 	return true
 }
 
-// scalePicture converts s.frame to detector.Picture.Data.
-func (s *server) scalePicture(active *decoder, size image.Point) ([]byte, error) {
+// scalePicture converts s.frame to detector.Picture.Data, in the memory of output if that suffices.
+func (s *server) scalePicture(output []byte, active *decoder, size image.Point) ([]byte, error) {
 	source := s.frame
 	if required := (conversion{source.width, source.height, source.format, size}); required != active.conversion {
 		s.freeScaler(active.scaler)
@@ -158,14 +157,14 @@ func (s *server) scalePicture(active *decoder, size image.Point) ([]byte, error)
 			source.format)
 	}
 	dataSize := detector.ComputeDataSize(size)
-	s.picture = slices.Grow(s.picture[:0], dataSize+scalerPadding)[:dataSize]
+	output = slices.Grow(output[:0], dataSize+scalerPadding)[:dataSize]
 	var planes [4]*byte
 	var lineSizes [4]int32
-	for index, plane := range (detector.Picture{Size: size, Data: s.picture}).GetPlanes() {
+	for index, plane := range (detector.Picture{Size: size, Data: output}).GetPlanes() {
 		planes[index], lineSizes[index] = &plane.Data[0], int32(plane.Size.X)
 	}
 	purego.SyscallN(s.scale, active.scaler, uintptr(unsafe.Pointer(&source.data)),
 		uintptr(unsafe.Pointer(&source.lineSizes)),
 		0, uintptr(source.height), uintptr(unsafe.Pointer(&planes)), uintptr(unsafe.Pointer(&lineSizes)))
-	return s.picture, nil
+	return output, nil
 }

@@ -23,7 +23,7 @@ func TestFullRangeStreamCreatesOneScaler(t *testing.T) {
 	for range 3 {
 		_, picture := s.decodeFrames(decode.Request{
 			Codec: media.H264, Width: 640, Height: 360, Frames: []decode.RequestFrame{{Size: len(data)}}, NeedsPicture: true,
-		}, data)
+		}, data, nil)
 		require.Len(t, picture, 640*360*3/2)
 	}
 	require.Equal(t, 1, scalerCount)

@@ -12,12 +12,12 @@ import (
 	"github.com/faircam/faircam/internal/detector/inference"
 )
 
-// Serve answers inference.Request until the node closes the socket. An empty libraryPath selects the system's
+// Serve answers inference.Request until the node closes the connection. An empty libraryPath selects the system's
 // runtime.
 func Serve(modelPath, libraryPath string) error {
 	runner, err := OpenModel(modelPath, libraryPath, true)
 	var model *inference.Model
-	return companion.Serve(func(request inference.Request, payload []byte) (inference.Reply, []byte) {
+	return companion.Serve(func(request inference.Request, payload, _ []byte) (inference.Reply, []byte) {
 		start := companion.ReadCPUTime()
 		if model == nil {
 			model = inference.NewModel(runner, request.Layout, "model file")
