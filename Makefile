@@ -2,7 +2,7 @@ TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS)/bin:$(PATH):/usr/sbin
 export FAIRCAM_ONNXRUNTIME_LIBRARY ?= $(TOOLS)/onnxruntime/lib/libonnxruntime.so
 
-.PHONY: benchmark-age benchmark-footage build compile-tests reference tools lint
+.PHONY: benchmark-age benchmark-footage benchmark-search build compile-tests reference tools lint
 .PHONY: test test-audit test-packages test-scenarios test-simulation test-unsharded
 
 build:
@@ -56,6 +56,10 @@ benchmark-age:
 benchmark-footage: tools build
 	FAIRCAM_FOOTAGE='$(abspath $(or $(FOOTAGE),$(error set FOOTAGE to the directory of the clips and the model)))' \
 		FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -count 1 -timeout 60m -v ./test/footage
+
+# Times searches beside 6,000 simulated cameras. test/search/doc.go says what it needs.
+benchmark-search: build
+	FAIRCAM_SEARCH_CAMERAS=6000 FAIRCAM_TEST_EXECUTABLE=$(CURDIR)/bin/faircam go test -count 1 -v ./test/search
 
 reference:
 	go test ./cmd/faircam -run TestReferenceListsTodaysFlags -update

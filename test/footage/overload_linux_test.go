@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/faircam/faircam/internal/api"
 	"github.com/faircam/faircam/internal/api/apiclient"
@@ -22,6 +20,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/media"
+	"github.com/faircam/faircam/internal/testutil/launchertest"
 )
 
 const (
@@ -76,18 +75,6 @@ func (r *rig) admitUntilRefused(urls []string) (count int, refusal error) {
 	return count, refusal
 }
 
-// listCPUs returns those that this process may use.
-func listCPUs(t *testing.T) (cpus []string) {
-	var allowed unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	for cpu := 0; len(cpus) < allowed.Count(); cpu++ {
-		if allowed.IsSet(cpu) {
-			cpus = append(cpus, strconv.Itoa(cpu))
-		}
-	}
-	return cpus
-}
-
 // readMachineCPUTime returns that of the capture nodes' processes, with the nodes that they host and their children.
 func (r *rig) readMachineCPUTime() (total time.Duration) {
 	for _, node := range r.ListNodes(cluster.RoleCapture) {
@@ -100,16 +87,16 @@ func (r *rig) readMachineCPUTime() (total time.Duration) {
 // as admission allows, a train passes each all the time, and a person enters every zone within 10 s.
 func TestTrainOnEveryCamera(t *testing.T) {
 	const coreCount, minCamerasPerCore = 4, 40
-	clips, cpus := newLibrary(t), listCPUs(t)
+	clips, cpus := newLibrary(t), launchertest.ListCPUs(t)
 	if len(cpus) < 2*coreCount {
 		t.Skipf("the machine, the other nodes and the cameras need %d CPUs", 2*coreCount)
 	}
 	frames, nodes := clips.readScenes(t, "before-train")["before-train"], buildNodes(1)
 	for index := range nodes {
 		spec := &nodes[index]
-		spec.CommandPrefix = []string{"taskset", "-c", strings.Join(cpus[coreCount:], ",")}
+		spec.CommandPrefix = launchertest.PinToCPUs(cpus[coreCount:])
 		if spec.Role == cluster.RoleCapture || spec.Role == cluster.RoleDetect {
-			spec.Machine, spec.CommandPrefix[2] = "analysis", strings.Join(cpus[:coreCount], ",")
+			spec.Machine, spec.CommandPrefix = "analysis", launchertest.PinToCPUs(cpus[:coreCount])
 		}
 	}
 	launcher.ShareProcesses(nodes)
@@ -135,7 +122,7 @@ func TestTrainOnEveryCamera(t *testing.T) {
 func TestNamedFailures(t *testing.T) {
 	const machineCount, coreCount, maxLag = 4, 2, 5 * time.Second
 	const healthyCount, vanishingCount, stallingCount = 120, 18, 6
-	clips, cpus, ctx := newLibrary(t), listCPUs(t), t.Context()
+	clips, cpus, ctx := newLibrary(t), launchertest.ListCPUs(t), t.Context()
 	if len(cpus) < 2*machineCount*coreCount {
 		t.Skipf("the machines, the other nodes and the cameras need %d CPUs", 2*machineCount*coreCount)
 	}
@@ -152,7 +139,7 @@ func TestNamedFailures(t *testing.T) {
 		if spec.Role == cluster.RoleRecord { // The nodes share a disk, whose measured rate admission would divide.
 			spec.Args = append(spec.Args, "--disk-bandwidth=100MB")
 		}
-		spec.CommandPrefix = []string{"taskset", "-c", strings.Join(allowed, ",")}
+		spec.CommandPrefix = launchertest.PinToCPUs(allowed)
 	}
 	r := startRig(t, clips, nodes, true)
 	for first, group := 0, 0; group < 3; group++ {

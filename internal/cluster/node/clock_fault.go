@@ -9,6 +9,9 @@ import (
 // ClockFault is the fault that skews a node's wall clock. Its parameters are ClockFaultParameters.
 const ClockFault = "clock"
 
+// ClockSkewFileName is the file in a node's data directory that has the skew as a duration.
+const ClockSkewFileName = "injected-clock-skew"
+
 // ClockFaultParameters steps the wall clock to the true time plus Skew. Like a real skew, it persists
 // across restarts of the node.
 type ClockFaultParameters struct {
@@ -20,7 +23,7 @@ func registerClockFault(env *Env) {
 	if !env.Config.EnableFaultInjection {
 		return
 	}
-	path := filepath.Join(env.Config.DataDir, "injected-clock-skew")
+	path := filepath.Join(env.Config.DataDir, ClockSkewFileName)
 	if text, err := os.ReadFile(path); err == nil {
 		skew, _ := time.ParseDuration(string(text))
 		env.Clock.SetWallSkew(skew)
