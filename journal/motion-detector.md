@@ -91,3 +91,39 @@ on to the real clips:
 | A stopped train's appearance is dropped when it moves on | No score changes, but no scene has two trains stop | Kept: it frees state, and the next train would get the last one's appearance |
 
 The design review's 1,200 lines go only with its product decision, that a `motion` camera may miss people before trains and after a failover. I did not make it, because stored cameras keep `motion` through an upgrade.
+
+# Scoring the rules on real people
+
+The rendered scenes that had kept 24 rules were each written for their rule, so they could not judge it. The benchmark now has four scenes in which a train brakes, waits, creeps and leaves behind the real people of `campus`, with
+140 entries. The rows are offline runs at 5 samples/s, with one rule off. No row changes the 10 of 221, 12 of 163, 5 of 72 and 4 of 36 misses of the other scenes, or their 99 false alerts.
+
+| rule that is off | missed of 140 | false | decision |
+| --- | --- | --- | --- |
+| None | 58 | 59 | |
+| A covered train keeps its appearance | 58 | 59 | Deleted |
+| A train's appearance as it stops, and dropping it when it moves on | 57 | 57 | Deleted |
+| Still objects before a moving train | 58 | 59 | Deleted |
+| Edges of a creeping train | 59 | 86 | Kept |
+| Legs below a train | 63 | 55 | Kept |
+| Limbs and trim of a static object | 59 | 61 | Kept |
+| Someone who appears on top of a static object | 58 | 59 | Kept: people appear at once only at one sample a second, which these runs lack |
+| The three deleted together | 57 | 57 | |
+
+`motion` misses two fifths of these people with or without the rules. They fixed drawn cases and suggested a guarantee that real video does not have, so the known issues now say to use a model.
+
+**Transfers.** The analyzer was replaced every 13 s, as by a move, and given each source in turn. The copy is 3 s old. Columns are the 384 entries of the other scenes.
+
+| source | missed | false | decision |
+| --- | --- | --- | --- |
+| No move | 22 | 99 | |
+| Nothing | 19 | 167 | |
+| A live predecessor's patches | 21 | 157 | Kept: the simulator's still intruder needs them in a planned move |
+| ... with its absorbed objects | 21 | 157 | Deleted |
+| The stored copy | 22 | 124 | Kept |
+| ... fitted to other lighting | 22 | 124 | Deleted |
+| That fit alone, as for a former owner that starts late | 20 | 133 | Deleted; that copy is imported like any other |
+
+The fewer misses without a background are ghosts that happen to overlap a person. These clips last 80 s and have nobody who stays still, so they cannot show what the deleted transfers were for: a still person after both a crash and a change of lighting, or one who has alerted,
+lain still for 5 minutes and is then moved to another node before a re-arming. Both are now limits of `motion`. The saved file stays, because a model's camera keeps its reference view in it.
+
+The text rules stay. Without zones they are all that keeps a camera's clock from alerting under default settings.

@@ -11,3 +11,5 @@ Found by the capture tester, a model: three doors that opened after the stop rai
   A false alert is the lesser fault, so the rule was removed.
 
 **Tests.** `TestDoorOfAWaitingTrainRaisesNoAlert` is the expected failure. `TestPersonWithTheSizeOfADoorAlertsBeforeAWaitingTrain` fails under the rule on shape.
+
+**Later.** Most train rules were [deleted by their scores](../motion-detector.md#scoring-the-rules-on-real-people). The known issues are now `train-hides-person` and `train-raises-alerts`.

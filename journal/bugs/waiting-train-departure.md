@@ -36,3 +36,5 @@ appeared meanwhile was found in 48 instead of 37. For trains that creep and stop
 
 **What remains.** No shift explains a window that enters at the frame's edge, and a person can enter there too. A train with few windows has too few runs, and one in perspective has no single shift.
 `TestOnlyThePersonAlertsBeforeATrainThatHasCrept` shows the fix, and `TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert` is still an expected failure.
+
+**Later.** Most train rules were [deleted by their scores](../motion-detector.md#scoring-the-rules-on-real-people). The known issues are now `train-hides-person` and `train-raises-alerts`.

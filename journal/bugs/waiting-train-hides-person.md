@@ -45,3 +45,5 @@ It also took out a walker who mostly had the floor's color, of whom too little r
 **Tests.** `TestPersonAlertsBeforeAWaitingTrainThatWasCovered`, `TestDepartingTrainIsNotStaticAgain` and `TestBrakingTrainRaisesNoAlert`.
 `TestPersonAlertsBeforeATrainThatHasJustStopped`, `TestPersonAlertsWhileACrowdCoversAWaitingTrain` and `TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered` each have one expected
 failure, as do `TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain` and `TestPersonAlertsBeforeATrainThatStartsSlowly`.
+
+**Later.** Most train rules were [deleted by their scores](../motion-detector.md#scoring-the-rules-on-real-people). The known issues are now `train-hides-person` and `train-raises-alerts`.

@@ -51,6 +51,23 @@ type recallScene struct {
 	speed, start       float64 // the scene shows its base from start, at speed if that is not zero
 	scale              float64 // of the base in the lower right corner, if not zero
 	isEmpty            bool
+	group              string // the row of the totals, if it is not that of the zone
+}
+
+// placeTrain returns the filter for a train behind the people, who are cut out by their difference from the background.
+// left is an expression of the time t.
+func placeTrain(top int, left string) string {
+	return carriage + emptyCampus + "[0]format=gbrp,split[a][people];[still]format=gbrp,split[b][c];" +
+		"[a][b]blend=all_mode=difference,format=gray,lut=y='255*gt(val,28)',dilation,erosion,format=gray[mask];" +
+		"[people][mask]alphamerge,fps=25[cutout];[c]format=yuv420p,fps=25[d];" +
+		fmt.Sprintf("[d][train]overlay=y=%d:x='%s'[e];[e][cutout]overlay,", top, left) + sensorNoise
+}
+
+// scheduleStops returns the left of a train that arrives every period seconds. It brakes for 4 s, creeps by creepDistance
+// pixels while it waits, and accelerates for the last 8 s.
+func scheduleStops(period, creepDistance int) string {
+	return strings.ReplaceAll(fmt.Sprintf("-200+52.5*pow(max(4-T,0),2)-%d*clip(T/2-4,0,1)-25*pow(max(T-%d,0),2)", creepDistance, period-8),
+		"T", fmt.Sprintf("mod(t,%d)", period))
 }
 
 var recallScenes = []recallScene{
@@ -64,11 +81,11 @@ var recallScenes = []recallScene{
 	{name: "fast", filter: "setpts=PTS/2.5," + noisy, speed: 2.5},
 	{name: "slow", filter: "trim=40:80,setpts=4*(PTS-STARTPTS)," + noisy, speed: 0.25, start: 40},
 	{name: "cbr-shaking", filter: "fps=25," + shake + "," + sensorNoise},
-	// A train passes all the time behind the people, who are cut out by their difference from the background.
-	{name: "before-train", filter: carriage + emptyCampus + "[0]format=gbrp,split[a][people];[still]format=gbrp,split[b][c];" +
-		"[a][b]blend=all_mode=difference,format=gray,lut=y='255*gt(val,28)',dilation,erosion,format=gray[mask];" +
-		"[people][mask]alphamerge,fps=25[cutout];[c]format=yuv420p,fps=25[d];" +
-		"[d][train]overlay=y=170:x='-mod(t*400,840)'[e];[e][cutout]overlay," + sensorNoise},
+	{name: "before-train", filter: placeTrain(170, "-mod(t*400,840)")},
+	{name: "stopping-train-1", group: "stopping trains", filter: placeTrain(70, scheduleStops(27, 0))},
+	{name: "stopping-train-2", group: "stopping trains", filter: placeTrain(70, scheduleStops(40, 12))},
+	{name: "stopping-train-3", group: "stopping trains", filter: placeTrain(130, scheduleStops(33, 12))},
+	{name: "stopping-train-4", group: "stopping trains", filter: placeTrain(130, scheduleStops(21, 0))},
 	{name: "cbr-hazard", base: "hazard-line", filter: noisy},
 	{name: "cbr-hazard-dark", base: "hazard-line", filter: darken},
 	{name: "vacant", isEmpty: true, filter: stillOnly + "," + sensorNoise},
@@ -133,6 +150,7 @@ func listRecallCameras(t *testing.T) (cameras []recallCamera) {
 			if index >= len(zones) {
 				camera.group = "held-out scenes"
 			}
+			camera.group = cmp.Or(shown.group, camera.group)
 			cameras = append(cameras, camera)
 		}
 	}

@@ -31,8 +31,6 @@ type Analyzer struct {
 	model           backgroundModel
 	aligner         aligner
 	staticObjects   []staticObject
-	stoppedObjects  []staticObject // large objects that are not static yet, with their first appearance
-	coveredObjects  []coveredObject
 	absorbedObjects []absorbedObject
 	text            textFilter
 	movingBounds    []image.Rectangle // of the other objects in the previous picture
@@ -84,11 +82,7 @@ func (a *Analyzer) Analyze(picture detector.Picture, spec *cluster.CameraSpec,
 			Confidence: float64(len(found.cells)) / float64(len(found.cells)+minCellCount),
 		})
 		if area > maxArea {
-			parts := found.findProtrusions(size)
-			occluders := slices.DeleteFunc(m.findOccluders(found, int(maxArea*cellCount)), func(occluder component) bool {
-				return slices.ContainsFunc(parts, func(part component) bool { return part.bounds.Inset(-joinDistance).Overlaps(occluder.bounds) })
-			})
-			objects = slices.Concat(objects, parts, occluders)
+			objects = append(objects, found.findProtrusions(size)...)
 		} else if zones := detector.FindStandingZones(spec.Zones, box, 0); len(zones) > 0 {
 			a.retainObject(found, slices.ContainsFunc(zones, isArmed))
 		}
@@ -132,7 +126,7 @@ func (a *Analyzer) followCamera(shift image.Point) {
 	m.background.shiftCells(shift, &m.current)
 	m.previous.shiftCells(shift, &m.current)
 	m.stillCounts.shiftCells(shift, nil)
-	a.staticObjects, a.stoppedObjects, a.coveredObjects = nil, nil, nil // The shifted stillCounts make them static again.
+	a.staticObjects = nil // The shifted stillCounts make them static again.
 	remaining := a.absorbedObjects[:0]
 	for _, object := range a.absorbedObjects {
 		if object.shiftCells(shift, &m.background) {
@@ -145,8 +139,6 @@ func (a *Analyzer) followCamera(shift image.Point) {
 // findObjects returns the moving objects and the static ones.
 func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 	m := &a.model
-	a.restoreCoveredObjects()
-	a.dropOutdatedAppearances()
 	remaining := a.staticObjects[:0]
 	for _, object := range a.staticObjects {
 		object.hasExpired = object.hasExpired || m.countStillCells(&object.component, maxStillCount-1) > 0
@@ -154,7 +146,6 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 			remaining = append(remaining, object)
 		} else {
 			a.absorbObject(&object)
-			a.keepCoveredObject(&object, maxPersonCellCount)
 		}
 	}
 	a.staticObjects = remaining
@@ -165,10 +156,8 @@ func (a *Analyzer) findObjects(maxPersonCellCount int) (objects []component) {
 			continue
 		}
 		if object, isStatic := m.makeStaticObject(found); isStatic && len(a.staticObjects) < detector.MaxDetections {
-			a.excludeOccluders(&object, maxPersonCellCount)
 			a.staticObjects = append(a.staticObjects, object)
 		} else {
-			a.keepFirstAppearance(&found, maxPersonCellCount)
 			objects = append(objects, found)
 		}
 	}

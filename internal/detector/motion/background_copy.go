@@ -36,11 +36,7 @@ func (a *Analyzer) IsCopyOutdated() bool {
 // patches, since no patch of a resting object comes with it.
 func (a *Analyzer) ImportBackground(data []byte) {
 	imported, isSameView := a.decodeBackground(data)
-	if len(imported.cells) == 0 {
-		return
-	}
 	if !isSameView {
-		a.importRelitBackground(&imported)
 		return
 	}
 	background := &a.model.background
@@ -52,15 +48,6 @@ func (a *Analyzer) ImportBackground(data []byte) {
 	a.hasImportedPatch = true
 }
 
-// ImportLateBackground takes from a result of ExportBackground only the cells behind objects that can be people. An analyzer that is
-// already detecting would miss whoever passes a train while that is a new object.
-func (a *Analyzer) ImportLateBackground(data []byte) {
-	if imported, _ := a.decodeBackground(data); len(imported.cells) > 0 {
-		a.importRelitBackground(&imported)
-	}
-}
-
-// decodeBackground returns an empty grid if data is not a background of this analyzer's size.
 func (a *Analyzer) decodeBackground(data []byte) (imported grid[color], isSameView bool) {
 	decoded, _ := jpeg.Decode(bytes.NewReader(data))
 	planes, isColor := decoded.(*image.YCbCr)

@@ -5,8 +5,26 @@ import (
 	"slices"
 )
 
-// A static object creeps by at most 1/creepDivisor of the picture's width.
-const creepDivisor = 12
+const (
+	// A static object creeps by at most 1/creepDivisor of the picture's width.
+	creepDivisor = 12
+	// More runs of changed columns than maxOccluderCount are a crowd, or the edges of a train that has moved.
+	maxOccluderCount = 4
+)
+
+// isTrainSized reports whether c is too large and too wide for one person.
+func (c *component) isTrainSized(maxPersonCellCount int) bool {
+	return len(c.cells) > maxPersonCellCount && c.bounds.Dx() > c.bounds.Dy()
+}
+
+// drawAppearance returns a copy of picture in which the object has its stored colors.
+func (o *staticObject) drawAppearance(picture *grid[color]) grid[color] {
+	drawn := grid[color]{picture.size, slices.Clone(picture.cells)}
+	for position, index := range o.indexes {
+		drawn.cells[index] = o.colors[position]
+	}
+	return drawn
+}
 
 // shiftedAppearance is the appearance of a static object that has moved along its rows, by offset to offset+1 cells.
 type shiftedAppearance struct {
@@ -39,8 +57,9 @@ func (s *shiftedAppearance) matchesComponent(found *component, picture *grid[col
 
 // estimateCreep returns the shift that leaves the fewest of the object's cells changed. hasCrept is true if it halves their number.
 // People in front of a train at rest match no shift.
-func (m *backgroundModel) estimateCreep(object *staticObject, maxOffset int) (_ shiftedAppearance, hasCrept bool) {
+func (m *backgroundModel) estimateCreep(object *staticObject) (_ shiftedAppearance, hasCrept bool) {
 	const sampleStep = 7
+	maxOffset := m.current.size.X / creepDivisor
 	shifted := shiftedAppearance{colors: object.drawAppearance(&m.background), threshold: m.threshold}
 	var samples []image.Point
 	changedCount := 0
@@ -81,7 +100,7 @@ func (a *Analyzer) removeCreepingEdges(components []component, maxPersonCellCoun
 		if _, runCount := m.compareAppearance(&object); runCount <= maxOccluderCount {
 			continue
 		}
-		shifted, hasCrept := m.estimateCreep(&object, m.current.size.X/creepDivisor)
+		shifted, hasCrept := m.estimateCreep(&object)
 		components = slices.DeleteFunc(components, func(found component) bool {
 			isEdge := hasCrept && isNear(found) && shifted.matchesComponent(&found, &m.current)
 			if isEdge {

@@ -25,7 +25,7 @@ func TestStillPersonInTheFirstPictureAlerts(t *testing.T) {
 func TestPersonWhoWalksInFrontOfMovingTrainAlerts(t *testing.T) {
 	t.Parallel()
 	entries := listTrainEntries(56, false, 225, func(index int) image.Rectangle { return image.Rect(0, 220, 24, 280).Add(image.Pt(10*index, 0)) })
-	knownbug.ExpectFailure(t, "motion-merges-objects", func(t knownbug.T) { require.Len(t, entries, 1) })
+	knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { require.Len(t, entries, 1) })
 }
 
 func TestPersonWhoMovesAfterMaxStillCountAlertsOnce(t *testing.T) {

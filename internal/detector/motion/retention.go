@@ -72,9 +72,8 @@ func (a *Analyzer) ImportPatch(patch Patch) {
 	a.hasImportedPatch = true
 	areas := []image.Rectangle{bounds}
 	if isWhole {
-		_, differences := compareBackgrounds(background, &imported)
 		areas = nil
-		for _, found := range differences {
+		for _, found := range listDifferences(background, &imported) {
 			if isUprightOrLarge(&found) {
 				areas = append(areas, getSurroundings(&found, background))
 			}
@@ -109,8 +108,7 @@ func (a *Analyzer) decodePatch(patch Patch) (imported grid[color], bounds image.
 	return imported, bounds, 3*matchCount >= 2*comparedCount
 }
 
-// compareBackgrounds returns the differences, and a model with imported as its background and own as its picture.
-func compareBackgrounds(own, imported *grid[color]) (*backgroundModel, []component) {
+func listDifferences(own, imported *grid[color]) []component {
 	m := backgroundModel{
 		background: *imported, current: *own, changed: newGrid[uint8](own.size), foreground: newGrid[uint8](own.size),
 		threshold: minContrast * levelScale,
@@ -122,7 +120,7 @@ func compareBackgrounds(own, imported *grid[color]) (*backgroundModel, []compone
 		}
 	}
 	m.removeNoise()
-	return &m, mergeFragments(extractComponents(&m.foreground), int(maxPersonArea*float64(len(own.cells))))
+	return mergeFragments(extractComponents(&m.foreground), int(maxPersonArea*float64(len(own.cells))))
 }
 
 func getSurroundings(found *component, background *grid[color]) image.Rectangle {

@@ -121,7 +121,7 @@ func TestOnlyThePersonAlertsAtTheDepartureOfAWaitingTrain(t *testing.T) {
 				p.requireOnlyPersonEntry(t)
 				return
 			}
-			knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+			knownbug.ExpectFailure(t, "train-raises-alerts", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 		})
 	}
 }
@@ -132,7 +132,7 @@ func TestOnlyThePersonAlertsAtTheDepartureOfATrainInTheFirstPicture(t *testing.T
 	p.observeTrain(20, 0, image.Rectangle{})
 	p.observeDeparture()
 	require.Positive(t, p.personEntryCount)
-	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+	knownbug.ExpectFailure(t, "train-raises-alerts", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }
 
 func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
@@ -149,18 +149,6 @@ func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
 	successor.requireOnlyPersonEntry(t)
 }
 
-func TestLateBackgroundWithoutTheTrainHidesNoWalker(t *testing.T) {
-	t.Parallel()
-	predecessor, successor := newPlatform(false), newPlatform(false)
-	predecessor.observeTrain(2, 640, image.Rectangle{})
-	successor.observeTrain(20, 0, image.Rectangle{})
-	successor.analyzer.ImportLateBackground(predecessor.analyzer.ExportBackground())
-	for index := range 6 {
-		successor.observeTrain(1, 0, personBeforeTrain.Add(image.Pt(12*index, 0)))
-	}
-	successor.requireOnlyPersonEntry(t)
-}
-
 func TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert(t *testing.T) {
 	t.Parallel()
 	p := newPlatform(false)
@@ -169,7 +157,7 @@ func TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert(t *testing.T) {
 	for index := range 25 {
 		p.observeTrain(1, -2*index*index/5, image.Rectangle{})
 	}
-	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Zero(t, p.entryCount) })
+	knownbug.ExpectFailure(t, "train-raises-alerts", func(t knownbug.T) { require.Zero(t, p.entryCount) })
 }
 
 func TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert(t *testing.T) {
@@ -181,7 +169,7 @@ func TestTrainThatStartsSlowlyAfterAShortStopRaisesNoAlert(t *testing.T) {
 	for index := range 25 {
 		p.observeTrain(1, -2*index, image.Rectangle{}) // 10 pixels/s
 	}
-	knownbug.ExpectFailure(t, "train-in-background", func(t knownbug.T) { require.Zero(t, p.entryCount) })
+	knownbug.ExpectFailure(t, "train-raises-alerts", func(t knownbug.T) { require.Zero(t, p.entryCount) })
 }
 
 var personBeforeTrain = image.Rect(300, 220, 324, 290)
@@ -208,7 +196,7 @@ func TestPersonAlertsBeforeAnAbsorbedTrainThatWasCovered(t *testing.T) {
 				p.requireOnlyPersonEntry(t)
 				return
 			}
-			knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+			knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 		})
 	}
 }
@@ -227,40 +215,13 @@ func TestPersonAlertsBeforeAWaitingTrainJustAfterAMove(t *testing.T) {
 	successor.requireOnlyPersonEntry(t)
 }
 
-func TestPersonAlertsBeforeAWaitingTrainThatWasCovered(t *testing.T) {
-	// What covers the train can stop for long enough to become static with it.
-	for index, stopCount := range []int{0, 2 * staticStillCount} {
-		t.Run(fmt.Sprint(stopCount), func(t *testing.T) {
-			t.Parallel()
-			p := newPlatform(index == 1)
-			p.observeTrain(2, 640, image.Rectangle{})
-			p.observeTrain(20, 0, image.Rectangle{})
-			p.observePassingTrain()
-			p.observeTrain(stopCount, 0, image.Rect(0, 205, 640, 295))
-			p.resetEntries()
-			p.observeTrain(minMatchCount+3, 0, personBeforeTrain)
-			p.requireOnlyPersonEntry(t)
-			p.observeTrain(30, 0, personBeforeTrain)
-			p.requireOnlyPersonEntry(t)
-		})
-	}
-}
-
 func TestPersonAlertsBeforeATrainThatHasJustStopped(t *testing.T) {
-	for restCount := 1; restCount <= staticStillCount; restCount++ {
-		t.Run(fmt.Sprint(restCount), func(t *testing.T) {
-			t.Parallel()
-			p := newPlatform(restCount%2 == 0)
-			p.observeTrain(2, 640, image.Rectangle{})
-			p.observeTrain(restCount, 0, image.Rectangle{})
-			p.observeTrain(30, 0, personBeforeTrain)
-			if restCount == 1 {
-				knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
-				return
-			}
-			p.requireOnlyPersonEntry(t)
-		})
-	}
+	t.Parallel()
+	p := newPlatform(false)
+	p.observeTrain(2, 640, image.Rectangle{})
+	p.observeTrain(staticStillCount/2, 0, image.Rectangle{})
+	p.observeTrain(30, 0, personBeforeTrain)
+	knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }
 
 func TestBrakingTrainRaisesNoAlert(t *testing.T) {
@@ -306,30 +267,7 @@ func TestPersonAlertsBeforeATrainThatStartsSlowly(t *testing.T) {
 	for index := 5; index < 40; index++ {
 		p.observeTrain(1, -25-4*index, personBeforeTrain)
 	}
-	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.personEntryCount) })
-}
-
-func TestPersonAlertsWhileACrowdCoversAWaitingTrain(t *testing.T) {
-	t.Parallel()
-	observeCrowd := func(passengerCount, width int) *platform {
-		p := newPlatform(false)
-		p.observeTrain(2, 640, image.Rectangle{})
-		p.observeTrain(20, 0, image.Rectangle{})
-		p.observePassingTrain()
-		// Passengers stand below the zone, with their upper halves in front of the train.
-		p.zone = cluster.Zone{{0, 0.5}, {1, 0.5}, {1, 0.82}, {0, 0.82}}
-		for index := range passengerCount {
-			p.passengers = append(p.passengers, image.Rect(40, 250, 40+width, 340).Add(image.Pt(100*index, 0)))
-		}
-		p.observeTrain(minMatchCount+3, 0, image.Rectangle{})
-		p.resetEntries()
-		p.observeTrain(5, 0, personBeforeTrain)
-		return p
-	}
-	observeCrowd(2, 30).requireOnlyPersonEntry(t)
-	observeCrowd(6, 30).requireOnlyPersonEntry(t)
-	p := observeCrowd(6, 50)
-	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+	knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { require.Equal(t, 1, p.personEntryCount) })
 }
 
 func TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain(t *testing.T) {
@@ -339,7 +277,7 @@ func TestPersonWithTheFloorsColorAlertsBeforeAWaitingTrain(t *testing.T) {
 	p.observeTrain(20, 0, image.Rectangle{})
 	p.hasFloorColoredPerson = true
 	p.observeTrain(5, 0, personBeforeTrain)
-	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+	knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }
 
 // The result must not depend on whether the windows pass through their old positions.
@@ -368,7 +306,7 @@ func TestDoorOfAWaitingTrainRaisesNoAlert(t *testing.T) {
 		halfWidth := 6 * min(index+1, 4)
 		p.observeTrain(1, 0, image.Rect(325-halfWidth, 210, 325+halfWidth, 300))
 	}
-	knownbug.ExpectFailure(t, "train-doors-alert", func(t knownbug.T) { require.Zero(t, p.entryCount) })
+	knownbug.ExpectFailure(t, "train-raises-alerts", func(t knownbug.T) { require.Zero(t, p.entryCount) })
 }
 
 func TestPersonWithTheSizeOfADoorAlertsBeforeAWaitingTrain(t *testing.T) {
@@ -378,17 +316,6 @@ func TestPersonWithTheSizeOfADoorAlertsBeforeAWaitingTrain(t *testing.T) {
 	p.observeTrain(20, 0, image.Rectangle{})
 	p.observeTrain(5, 0, image.Rect(310, 210, 340, 300))
 	p.requireOnlyPersonEntry(t)
-}
-
-func TestLateBackgroundRaisesNoAlertForThePartOfATrain(t *testing.T) {
-	t.Parallel()
-	predecessor, successor := newPlatform(false), newPlatform(false)
-	predecessor.observeTrain(2, 640, image.Rectangle{})
-	successor.observeTrain(20, 450, image.Rectangle{})
-	require.Zero(t, successor.entryCount)
-	successor.analyzer.ImportLateBackground(predecessor.analyzer.ExportBackground())
-	successor.observeTrain(20, 450, image.Rectangle{})
-	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Zero(t, successor.entryCount) })
 }
 
 func TestPersonAlertsBesideAPassengerInFrontOfAWaitingTrain(t *testing.T) {
@@ -405,5 +332,5 @@ func TestPersonAlertsBesideAPassengerInFrontOfAWaitingTrain(t *testing.T) {
 	}
 	observePassenger(21).requireOnlyPersonEntry(t)
 	p := observePassenger(6)
-	knownbug.ExpectFailure(t, "waiting-train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
+	knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { p.requireOnlyPersonEntry(t) })
 }

@@ -32,8 +32,9 @@ type scene struct {
 	// SpecChecksum identifies the fields that the camera had with View. A change of them accepts another view.
 	SpecChecksum uint32 `cbor:"3,keyasint"`
 	// Background replaces Patches in a record node's copy. See motion.Analyzer.ExportBackground.
-	Background      []byte              `cbor:"4,keyasint,omitempty"`
-	AbsorbedObjects []motion.Silhouette `cbor:"5,keyasint,omitempty"`
+	Background []byte `cbor:"4,keyasint,omitempty"`
+	// bb87e2b also sends key 5, which is ignored.
+
 	// CopiedAt orders the copies on the nodesets of successive epochs.
 	CopiedAt clock.Time `cbor:"6,keyasint,omitempty"`
 }
@@ -51,7 +52,6 @@ func (s *pictureSink) exportScene() (_ scene, found bool) {
 	defer s.mutex.Unlock()
 	return scene{
 		Patches: s.motion.ExportPatches(), View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(),
-		AbsorbedObjects: s.motion.ExportAbsorbedObjects(),
 	}, s.hasPicture
 }
 
@@ -68,7 +68,6 @@ func (s *pictureSink) importScene(imported scene) {
 		s.motion.ImportPatch(patch)
 	}
 	s.motion.ImportBackground(imported.Background)
-	s.motion.ImportAbsorbedObjects(imported.AbsorbedObjects)
 }
 
 func (d *Dispatcher) answerSceneRequest(_ context.Context, cameraID string) (scene, error) {

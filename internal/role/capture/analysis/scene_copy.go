@@ -66,7 +66,7 @@ func (d *Dispatcher) copyScenes() {
 		s.mutex.Lock()
 		key, copied := getSceneKey(lane.camera.ID), scene{
 			View: s.blindness.GetView(), SpecChecksum: s.computeSpecChecksum(), Background: s.motion.ExportBackground(),
-			AbsorbedObjects: s.motion.ExportAbsorbedObjects(), CopiedAt: d.config.Clock.Now(),
+			CopiedAt: d.config.Clock.Now(),
 		}
 		s.mutex.Unlock()
 		d.savedScenes.setScene(lane.camera.ID, savedScene{copied, copied.CopiedAt})

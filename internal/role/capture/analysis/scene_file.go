@@ -126,8 +126,6 @@ func (l *Lane) inheritSavedScene(cameraID, predecessor string) {
 	if err == nil && saved.SpecChecksum != 0 {
 		l.pictures.mutex.Lock()
 		defer l.pictures.mutex.Unlock()
-		l.pictures.motion.ImportLateBackground(saved.Background)
-		saved.Background = nil
 		l.pictures.importScene(saved)
 	}
 }
