@@ -57,7 +57,7 @@ func prepareHistory(t *testing.T, options launcher.Options) time.Time {
 	for _, spec := range options.Nodes {
 		directory := filepath.Join(options.DataDir, spec.Name)
 		require.NoError(t, os.MkdirAll(directory, 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(directory, node.ClockSkewFileName), []byte((-(dayCount + 2) * day).String()), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, node.ClockSkewFileName), []byte((-(dayCount+2)*day).String()), 0o600))
 	}
 	options.Executable = launchertest.GetExecutable(t)
 	past, err := launcher.Start(t.Context(), options)

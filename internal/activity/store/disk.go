@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/bits"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -44,9 +45,17 @@ func parseFileName(name string) (key activity.Key, isValid bool) {
 	}, true
 }
 
+// computeReservedSize returns the disk space to reserve for size bytes: the next power of two, or multiple of maxReserveStep.
+// A day's appends of a few kB would otherwise get 2,000 extents, and a search a seek for each.
+func computeReservedSize(size int64) int64 {
+	const maxReserveStep = 1 << 20
+	step := min(int64(1)<<(bits.Len64(uint64(max(size, vfs.BlockSize)-1))), maxReserveStep)
+	return (size + step - 1) / step * step
+}
+
 // fileState is what is known about a file without reading it.
 type fileState struct {
-	size int64
+	size int64 // includes the space that this process has reserved
 	// trimmedTo has the only intervals in which the file has blocks. It is nil unless trimFile has run since the last append.
 	trimmedTo []clock.Interval
 }
@@ -125,11 +134,11 @@ func (d *disk) setState(key activity.Key, state *fileState) {
 	}
 }
 
-func (d *disk) hasFile(key activity.Key) bool {
+func (d *disk) getState(key activity.Key) (state fileState, exists bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	_, exists := d.files[key]
-	return exists
+	state, exists = d.files[key]
+	return state, exists
 }
 
 func (d *disk) listFiles() map[activity.Key]fileState {
@@ -161,8 +170,15 @@ func (d *disk) appendChunk(chunk activity.Chunk) error {
 	}
 	size, err := file.Size()
 	if err == nil {
+		current, _ := d.getState(chunk.Key)
+		nextSize := max(size+int64(len(chunk.Data)), current.size)
+		// A reservation never causes an eviction.
+		if reservedSize := computeReservedSize(nextSize); nextSize > current.size && d.getExcessBytes(evictionEndShare)+reservedSize-current.size <= 0 {
+			file.ReserveSpace(reservedSize)
+			nextSize = reservedSize
+		}
 		err = file.WriteBuffers(size, chunk.Data)
-		d.setState(chunk.Key, &fileState{size: size + int64(len(chunk.Data))})
+		d.setState(chunk.Key, &fileState{size: nextSize})
 	}
 	return errors.Join(err, file.Close())
 }

@@ -122,7 +122,7 @@ func (s *Store) readFiles(ctx context.Context, disks []*disk, key activity.Key, 
 		if err := source.loadFiles(ctx); err != nil {
 			return err
 		}
-		if !source.hasFile(key) {
+		if _, exists := source.getState(key); !exists {
 			continue
 		}
 		if err := s.readSlots[key.Kind].Acquire(ctx, 1); err != nil {

@@ -266,6 +266,8 @@ func (f *memoryFile) modify(change func()) error {
 	return nil
 }
 
+func (f *memoryFile) ReserveSpace(int64) {}
+
 func (f *memoryFile) Preallocate(size int64) error {
 	return f.modify(func() { f.inode.current.size = max(f.inode.current.size, size) })
 }

@@ -38,5 +38,7 @@ func (f *osFile) allocateRange(offset, length int64) error {
 	return f.Truncate(offset + length)
 }
 
+func (f *osFile) ReserveSpace(int64) {}
+
 // evictPages does nothing, because macOS has no posix_fadvise.
 func (f *osFile) evictPages(_, _ int64) {}

@@ -58,6 +58,10 @@ func (f *osFile) allocateRange(offset, length int64) error {
 	return f.callSystem("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, length) })
 }
 
+func (f *osFile) ReserveSpace(size int64) {
+	_ = f.callSystem("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, 0, size) })
+}
+
 // evictPages drops clean cached pages. A zero length means up to the end of the file.
 func (f *osFile) evictPages(offset, length int64) {
 	// The call is advice, so its failure affects no result.

@@ -51,6 +51,8 @@ type File interface {
 	WriteBuffers(offset int64, buffers ...[]byte) error
 	// Preallocate reserves disk space and extends the file with zeros to at least size bytes.
 	Preallocate(size int64) error
+	// ReserveSpace asks for contiguous disk space for the first size bytes, and keeps the file's size. It is only advice.
+	ReserveSpace(size int64)
 	Truncate(size int64) error
 	// Sync makes the file's contents and size durable. After an error, the state of the bytes written
 	// since the last successful Sync is unknown, even if a later Sync succeeds.
