@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -125,20 +126,24 @@ type activityPage struct {
 	end                clock.Time
 }
 
-// searchPage reads twice as many days in each round until a list has more than limit intervals, so that the pages of a busy
-// camera do not each read all the remaining days.
+// searchPage reads one day, and then as many as should give a list more than limit intervals at the rate so far. So the pages of
+// a busy camera do not each read all the remaining days, and a quiet one takes two rounds.
 func (s *activityService) searchPage(call *request, query activity.Query, limit int, joinDistance time.Duration) (page activityPage, _ error) {
 	whole, day := query.Interval, activity.KindSeconds.GetPeriod()
 	retained := s.listRetainedIntervals(&call.camera, clock.Interval{Start: whole.Start, End: min(whole.End, s.env.Clock.Now())})
 	page.end = whole.Start
-	for duration := day; page.end < whole.End && duration < activity.MaxSearchDuration && max(len(page.matches), len(page.unindexed)) <= limit; duration *= 2 {
+	var searched, budget time.Duration = 0, activity.MaxSearchDuration
+	for itemCount := 0; page.end < whole.End && budget > 0 && itemCount <= limit; itemCount = max(len(page.matches), len(page.unindexed)) {
+		expectedDayCount := math.Ceil(searched.Seconds() / day.Seconds() * float64(limit+1-itemCount) / float64(max(itemCount, 1)))
+		duration := time.Duration(min(max(expectedDayCount, 1), float64(budget/day))) * day
+		budget -= duration
 		round, found := clock.Interval{Start: page.end, End: whole.End}, activity.Result{}
 		if remaining := activity.ClipIntervals(retained, round); len(remaining) > 0 {
 			query.Interval = clock.Interval{Start: remaining[0].Start, End: remaining[len(remaining)-1].End}
 			if end := activity.MakeKey(query.Camera, activity.KindSeconds, query.Interval.Start).Start.Add(duration); end < query.Interval.End {
 				query.Interval.End, round.End = end, end
 			}
-			found = s.reader.Search(call, query)
+			found, searched = s.reader.Search(call, query), searched+query.Interval.End.Sub(query.Interval.Start)
 		}
 		page.matches = joinIntervals(append(page.matches, intersectIntervals(found.Matches, retained)...), joinDistance)
 		page.unindexed = joinIntervals(append(page.unindexed, clock.SubtractIntervals(round, intersectIntervals(found.Decided, retained))...), joinDistance)

@@ -20,7 +20,26 @@ func marshalBody(output io.Writer, body any) error {
 	if timeline, isTimeline := body.(api.Timeline); isTimeline && len(timeline.Recorded) > 0 && len(timeline.Gaps) > 0 {
 		return marshalTimeline(output, timeline)
 	}
+	if found, isActivity := body.(api.Activity); isActivity && len(found.Items) > 0 {
+		return marshalActivity(output, found)
+	}
 	return huma.DefaultJSONFormat.Marshal(output, body)
+}
+
+// marshalActivity is marshalTimeline for the matches of a search.
+func marshalActivity(output io.Writer, found api.Activity) error {
+	matches := found.Items
+	found.Items = nil
+	var others bytes.Buffer
+	if err := huma.DefaultJSONFormat.Marshal(&others, found); err != nil {
+		return err
+	}
+	head, tail, _ := bytes.Cut(others.Bytes(), []byte(`"items":null`))
+	encoder := timelineEncoder{output: bufio.NewWriterSize(output, timelineBufferSize)}
+	encoder.writeText(string(head) + `"items":[`)
+	encoder.writeIntervals(matches)
+	encoder.writeText("]" + string(tail))
+	return encoder.output.Flush()
 }
 
 // marshalTimeline writes the same bytes as encoding/json, which needs 150 ms and a buffer of 12 MB for the two long
@@ -36,12 +55,7 @@ func marshalTimeline(output io.Writer, timeline api.Timeline) error {
 	head, tail, _ := bytes.Cut(others.Bytes(), []byte(`"recorded":null,"gaps":null`))
 	encoder := timelineEncoder{output: bufio.NewWriterSize(output, timelineBufferSize)}
 	encoder.writeText(string(head) + `"recorded":[`)
-	for index, interval := range recorded {
-		encoder.writeSeparator(index)
-		encoder.writeTime(`{"start":`, &interval.Start)
-		encoder.writeTime(`,"end":`, &interval.End)
-		encoder.writeText("}")
-	}
+	encoder.writeIntervals(recorded)
 	encoder.writeText(`],"gaps":[`)
 	for index, gap := range gaps {
 		encoder.writeSeparator(index)
@@ -72,6 +86,15 @@ func (e *timelineEncoder) writeText(text string) { _, _ = e.output.WriteString(t
 func (e *timelineEncoder) writeSeparator(index int) {
 	if index > 0 {
 		e.writeText(",")
+	}
+}
+
+func (e *timelineEncoder) writeIntervals(intervals []api.Interval) {
+	for index, interval := range intervals {
+		e.writeSeparator(index)
+		e.writeTime(`{"start":`, &interval.Start)
+		e.writeTime(`,"end":`, &interval.End)
+		e.writeText("}")
 	}
 }
 

@@ -24,10 +24,12 @@ func TestTimelineHasTheBytesOfTheStandardEncoder(t *testing.T) {
 			Gaps:     rapid.SliceOf(rapid.MakeCustom[api.Gap](config)).Draw(t, "gaps"),
 			Holds:    []api.Hold{{ID: `"recorded":null,"gaps":null`}},
 		}
-		var expected, actual bytes.Buffer
-		require.NoError(t, huma.DefaultJSONFormat.Marshal(&expected, timeline))
-		require.NoError(t, marshalBody(&actual, timeline))
-		require.Equal(t, expected.String(), actual.String())
+		for _, body := range []any{timeline, api.Activity{Items: timeline.Recorded, Unindexed: timeline.Recorded, NextCursor: `"items":null`}} {
+			var expected, actual bytes.Buffer
+			require.NoError(t, huma.DefaultJSONFormat.Marshal(&expected, body))
+			require.NoError(t, marshalBody(&actual, body))
+			require.Equal(t, expected.String(), actual.String())
+		}
 	})
 }
 
