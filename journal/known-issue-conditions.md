@@ -10,11 +10,10 @@
 - **`unfenced-writer-keeps-old-source`.** An owner that is cut off from control together with two of its record nodes records until the partition heals. Its video from after `camera remove`, or from the old device after a change of `main_url`, is stored and served, though not to a new site.
 - **`congested-leader-takes-cameras`.** A control leader whose inbound link delays packets by 0.4 s takes the cameras of healthy machines onto that link, where they lose video, if only one other machine or rack is running, or if the link loses the first second's heartbeats. Otherwise it keeps them in place, and a capture machine that dies meanwhile has a gap of up to 14 s.
 - **`wrong-clock-at-cold-start`.** The same future clock on most of the machines that start first after an outage of all misdates video permanently. A capture node that starts with a wrong clock misdates its alerts while it reaches no node that has the cluster time.
-- **`motion-merges-objects`.** `motion` misses a person who walks wholly in front of a moving train, has the color of the object behind them, or enters touching another person, until they separate.
+- **`motion-merges-objects`.** `motion` misses a person who has the color of the object behind them, or enters touching another person, until they separate.
 - **`stripes-split-person`.** In front of stripes of their own color, a person can raise a `motion` alert for each visible part, even in a zone that their feet are outside.
-- **`train-in-background`.** A waiting train that `motion` takes for background raises an alert for each window as it leaves, and can hide a person meanwhile. That follows a first start, a move to another node, or 5 minutes of waiting. After a short stop, a train that starts slowly or creeps can alert at the edge of the frame, and for each window if it has few or is seen in perspective.
-- **`waiting-train-hides-person`.** `motion` misses a person wholly in front of a waiting train who stops at the same moment as the train, has the color of the floor behind it, or stops just after a train of one plain color has passed one that has waited for 5 minutes. It can also miss one who stands before a train that creeps or starts slowly, or beside passengers in front of it. The alert waits while a crowd covers two fifths of the train's length, and for up to 2 s after its stop.
-- **`still-person-after-crash`.** At a camera's first start, `motion` finds a still person only once they move, and accepts any view. The same holds after an outage of over an hour, and after all record nodes restart until the camera's former capture node is back, for good if that takes over 5 minutes. After any outage it misses a still person where a train or another object of the background has left meanwhile. It can also miss one if the lighting changes much during an outage and does so unevenly, or the camera moves too. If the former node is back late, a moved camera or a train that has arrived behind the person has that effect, and a part of such a train can alert once.
+- **`still-person-after-crash`.** At a camera's first start, `motion` finds a still person only once they move, and accepts any view. The same holds after an outage of over an hour, and after all record nodes restart until the camera's former capture node is back, for good if that takes over 5 minutes. After any outage it misses a still person if a third of the picture has changed meanwhile, as by lighting or a train.
+- **`train-hides-person`, `train-raises-alerts`.** See [the scores](motion-detector.md#scoring-the-rules-on-real-people).
 - **`distant-person-taken-for-text`.** Without zones, in the top and bottom 12% `motion` misses a small person who stays in place crouching, or beside text or high-contrast detail of their own color. It misses one who walks along with scrolling text and is under 8 pixels wide or next to a word. It can alert on a solid flat or upright icon and on a large bold digit, and alerts on scrolling text until a long word has passed.
 - **`alert-after-crash-with-drift`.** After its capture node crashes, `motion` can alert in an empty zone if the picture has drifted since the last copy of the background. That is a second old, or up to 13 s if all of 200 cameras drift. After a restart of all nodes it is up to 30 s old, plus the outage.
 - **`frozen-picture-unrecognized`.** A frozen picture stays healthy at a low constant bitrate, or if it has an on-screen clock or is encoded again and its node has seen little sensor noise before. Text can also hide a turn or a slight blur.

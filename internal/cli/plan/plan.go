@@ -1,4 +1,4 @@
-// Package plan is `faircam plan`, which sizes a cluster with admission's own limits. It contacts no cluster.
+// Package plan is `faircam plan`, which sizes a cluster with admission's own limits and the measured cost of analysis. It contacts no cluster.
 package plan
 
 import (
@@ -22,25 +22,31 @@ import (
 const (
 	maxBitrateMbps = 100_000
 	maxDiskBytes   = 1e16
+	// coresPerSubstream is about what a capture node declares for keyframes of 640x360 pixels.
+	coresPerSubstream = 0.012
+	// controlMachineCount machines run control and the gateways.
+	controlMachineCount = 3
 )
 
 // Command is `faircam plan`.
 type Command struct {
-	Cameras       []int               `required:"" placeholder:"N" help:"Number of cameras. Give several, such as 5700,300, for groups with different retentions or bitrates."`
-	Retention     []cluster.Retention `required:"" placeholder:"DURATION" help:"How long video is kept: one value, or one for each group, such as 14d,90d."`
-	BitrateMbps   []float64           `default:"4" help:"Average rate of a main stream: one value, or one for each group."`
-	Racks         int                 `placeholder:"N" help:"Number of named failure domains. The cluster then has room for the loss of any one."`
-	Disks         int                 `default:"12" help:"Disks of a record machine."`
-	DiskSize      node.ByteSize       `default:"7.6TB" help:"Size of each disk's file system. 90% of it is the quota."`
-	DiskBandwidth node.ByteSize       `default:"100MB" help:"Video per second that admission may assign to each disk: half of its sustained write rate."`
-	NetworkMbps   float64             `default:"10000" help:"Network bandwidth of a machine, in Mbit/s each way."`
-	CaptureCores  float64             `default:"6" help:"CPU cores of a capture machine."`
-	DetectFPS     float64             `name:"detect-fps" help:"Frames per second that a detect machine analyzes with the model. Without it, none is planned."`
-	JSON          bool                `help:"Print JSON."`
+	Cameras        []int               `required:"" placeholder:"N" help:"Number of cameras. Give several, such as 5700,300, for groups with different retentions or bitrates."`
+	Retention      []cluster.Retention `required:"" placeholder:"DURATION" help:"How long video is kept: one value, or one for each group, such as 14d,90d."`
+	BitrateMbps    []float64           `default:"4" help:"Average rate of a main stream: one value, or one for each group."`
+	Racks          int                 `placeholder:"N" help:"Number of named failure domains. The cluster then has room for the loss of any one."`
+	Disks          int                 `default:"12" help:"Disks of a record machine."`
+	DiskSize       node.ByteSize       `default:"7.6TB" help:"Size of each disk's file system. 90% of it is the quota."`
+	DiskBandwidth  node.ByteSize       `default:"100MB" help:"Video per second that admission may assign to each disk: half of its sustained write rate."`
+	NetworkMbps    float64             `default:"10000" help:"Network bandwidth of a machine, in Mbit/s each way."`
+	Cores          float64             `default:"8" help:"CPU cores of a machine."`
+	CamerasPerCore float64             `default:"18" help:"Cameras that a core records and analyzes with the model, with a quarter of it spare. Measured: 18 at 5 samples/s in typical scenes, and 8.5 in crowded ones."`
+	JSON           bool                `help:"Print JSON."`
 }
 
 // Result is the output of `faircam plan --json`.
 type Result struct {
+	// Machines is the total if each machine has all three roles, with those for control and the gateways.
+	Machines        int `json:"machines"`
 	RecordMachines  int `json:"record_machines"`
 	CaptureMachines int `json:"capture_machines"`
 	DetectMachines  int `json:"detect_machines"`
@@ -87,7 +93,7 @@ func (c *Command) computeResult() (result Result, err error) {
 		capture := cluster.Node{Role: cluster.RoleCapture, Capacity: c.listMachineTypes()[1].Capacity}
 		if resource := placement.NewLoad().FindExhaustedResource(capture, &spec); resource != "" {
 			return result, fmt.Errorf("one camera of %g Mbit/s exceeds the %s of a capture machine: raise --network-mbps or "+
-				"--capture-cores", spec.BitrateMbps, resource)
+				"--cores", spec.BitrateMbps, resource)
 		}
 		demand = demand.Add(placement.GetTotalDemand(&spec), int64(cameraCount))
 		result.VideoBytes += float64(cameraCount) * spec.BitrateMbps * 1e6 / 8 * spec.Retention.Seconds()
@@ -105,6 +111,7 @@ func (c *Command) computeResult() (result Result, err error) {
 		*counts[machine.Role] = count
 		result.Roles = append(result.Roles, RoleResult{machine.Role, count, tightest.Name, tightest.GetUsage(demand) / tightest.Amount})
 	}
+	result.Machines = max(result.RecordMachines, result.CaptureMachines, result.DetectMachines) + controlMachineCount
 	result.Disks = result.RecordMachines * c.Disks
 	result.DiskBytes = float64(result.Disks) * float64(c.DiskSize)
 	return result, nil
@@ -112,21 +119,18 @@ func (c *Command) computeResult() (result Result, err error) {
 
 func (c *Command) listMachineTypes() []placement.MachineType {
 	networkBytesPerSecond := c.NetworkMbps * 1e6 / 8
-	machines := []placement.MachineType{
+	return []placement.MachineType{
 		{Role: cluster.RoleRecord, DomainCount: c.Racks, Capacity: cluster.Capacity{
 			NetworkBytesPerSecond: networkBytesPerSecond, DiskBytesPerSecond: float64(c.Disks) * float64(c.DiskBandwidth),
 			DiskBytes: int64(c.Disks) * volume.ComputeDefaultCapacity(int64(c.DiskSize)),
 		}},
 		{Role: cluster.RoleCapture, DomainCount: c.Racks, Capacity: cluster.Capacity{
-			NetworkBytesPerSecond: networkBytesPerSecond, Cores: c.CaptureCores,
+			NetworkBytesPerSecond: networkBytesPerSecond, Cores: c.Cores, CoresPerSubstream: coresPerSubstream,
+		}},
+		{Role: cluster.RoleDetect, DomainCount: c.Racks, Capacity: cluster.Capacity{
+			FramesPerSecond: c.Cores * c.CamerasPerCore / placement.UsableDetectionShare,
 		}},
 	}
-	if c.DetectFPS > 0 {
-		machines = append(machines, placement.MachineType{
-			Role: cluster.RoleDetect, DomainCount: c.Racks, Capacity: cluster.Capacity{FramesPerSecond: c.DetectFPS},
-		})
-	}
-	return machines
 }
 
 func (c *Command) checkFlags() error {
@@ -138,7 +142,7 @@ func (c *Command) checkFlags() error {
 		{"--racks", float64(c.Racks), 0, controlclient.MaxNodeCount}, {"--disks", float64(c.Disks), 1, volume.MaxDiskCount},
 		{"--disk-size", float64(c.DiskSize), 2 * volume.MinDiskQuota, maxDiskBytes},
 		{"--disk-bandwidth", float64(c.DiskBandwidth), 1e3, 1e12}, {"--network-mbps", c.NetworkMbps, 1, 1e7},
-		{"--capture-cores", c.CaptureCores, 0.1, 1e4}, {"--detect-fps", c.DetectFPS, 0, 1e7},
+		{"--cores", c.Cores, 0.1, 1e4}, {"--cameras-per-core", c.CamerasPerCore, 0.1, 1e3},
 	}
 	for _, count := range c.Cameras {
 		cameraCount, values = cameraCount+count, append(values, bounded{"--cameras", float64(count), 1, controlclient.MaxCameraCount})
@@ -183,7 +187,9 @@ func (c *Command) printResult(output io.Writer, result Result) error {
 		reserve = "rack"
 	}
 	fmt.Fprintf(table, "\n%d disks of %s, or %s, keep %s of video. Any one %s may stay down.\n"+
-		"Add three machines for control and the gateways.\n", result.Disks, humanize.Bytes(uint64(c.DiskSize)),
-		humanize.SIWithDigits(result.DiskBytes, 2, "B"), humanize.SIWithDigits(result.VideoBytes, 2, "B"), reserve)
+		"In all, %d machines: %d of %g cores that capture and detect, of which %d also record, and %d for control and the gateways.\n",
+		result.Disks, humanize.Bytes(uint64(c.DiskSize)),
+		humanize.SIWithDigits(result.DiskBytes, 2, "B"), humanize.SIWithDigits(result.VideoBytes, 2, "B"), reserve,
+		result.Machines, result.Machines-controlMachineCount, c.Cores, result.RecordMachines, controlMachineCount)
 	return table.Flush()
 }

@@ -45,10 +45,20 @@ func TestParityCutsTheMetroTo65MachinesUnlessItHasThreeRacks(t *testing.T) {
 	require.Equal(t, 144, computePlan(t, "--cameras 6000 --retention 14d --racks 3").RecordMachines, "two racks need two copies")
 }
 
+func TestTotalHasEnoughCoresWithoutTheLargestRack(t *testing.T) {
+	for _, camerasPerCore := range []float64{4, 8.5, 18, 40} {
+		result := computePlan(t, fmt.Sprint("--cameras 6000 --retention 14d --racks 12 --cameras-per-core ", camerasPerCore))
+		getCameraCapacity := func(count int) float64 { return float64(count-(count+11)/12) * 8 * camerasPerCore }
+		require.GreaterOrEqual(t, getCameraCapacity(result.DetectMachines), 6000.0)
+		require.Less(t, getCameraCapacity(result.DetectMachines-1), 6000.0)
+		require.Equal(t, max(result.DetectMachines, result.RecordMachines)+3, result.Machines)
+	}
+}
+
 func TestSmallPlanSurvivesAFailure(t *testing.T) {
 	require.Equal(t, 3, computePlan(t, "--cameras 1 --retention 1d").RecordMachines)
 	require.Equal(t, 4, computePlan(t, "--cameras 1 --retention 1d --racks 2").RecordMachines)
-	result := computePlan(t, "--cameras 3000 --retention 1h --disks 1 --detect-fps 100")
+	result := computePlan(t, "--cameras 3000 --retention 1h --disks 1 --cores 5")
 	require.Equal(t, "disk_bandwidth", result.Roles[0].Resource)
 	require.Equal(t, 35, result.DetectMachines)
 }
@@ -60,6 +70,7 @@ func TestInvalidPlanNamesItsFlag(t *testing.T) {
 		"--cameras 1,2,3 --retention 1d,2d":                  "--retention has 2 values",
 		"--cameras 5,700 --retention 14d":                    "thousands separator",
 		"--cameras 100 --retention 1d --network-mbps 1":      "exceeds the capture_network",
+		"--cameras 1 --retention 1d --cameras-per-core 0":    "--cameras-per-core is 0",
 		"--cameras 1 --retention 0":                          "give a duration",
 		"--cameras 1 --retention 1d --bitrate-mbps NaN":      "--bitrate-mbps is NaN",
 		"--cameras 50000 --retention 3000d --disk-size 10GB": "disk_space needs more than",

@@ -19,6 +19,8 @@ const (
 	MaxCaptureShare = 0.75
 	// UsableDiskShare leaves space for uneven nodes, for holds and for repair.
 	UsableDiskShare = 0.95
+	// UsableDetectionShare is the part of the detect nodes' rate that the guaranteed samples may reserve.
+	UsableDetectionShare = 0.9
 )
 
 // DiskBandwidth is the Name of the Limit on the record nodes' disk write rate.
@@ -85,7 +87,7 @@ var resources = []resource{
 		},
 	},
 	{
-		"detection", "frames/s", cluster.RoleDetect, 0.9,
+		"detection", "frames/s", cluster.RoleDetect, UsableDetectionShare,
 		func(c cluster.Capacity) float64 { return c.FramesPerSecond },
 		func(d Demand, _ storageSettings) float64 { return float64(d.LaneCount) }, // the 1 fps floor
 	},
