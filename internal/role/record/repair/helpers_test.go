@@ -80,6 +80,8 @@ func runCluster(t *testing.T, names []string, test func(*testing.T, *testCluster
 func (c *testCluster) openMember(name string, memory *vfs.Memory) {
 	env, faulty := c.network.NewEnv(c.t, name, cluster.RoleRecord), vfs.NewFaulty(memory)
 	env.Cipher = cmp.Or(c.cipher, env.Cipher)
+	env.Client.LocalServers = &rpc.LocalServers{} // A node reaches itself through memory.
+	env.Client.LocalServers.Add(env.Config.Advertise, env.Server)
 	hook := &atomic.Pointer[func(string, vfs.Operation)]{}
 	faulty.Hook = func(path string, operation vfs.Operation) error {
 		if run := hook.Load(); run != nil {

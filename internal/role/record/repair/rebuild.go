@@ -144,8 +144,9 @@ func (r *round) sendSpan(ctx context.Context, transfer stripeTransfer, stream *c
 		}
 		err = r.readBatch(ctx, manifest, column, batch, func(bodies []byte) error {
 			for _, entry := range manifest.ListEntries(column, batch) {
-				item := segment.Segment{Header: entry.Header, Body: &bufferpool.Buffer{Bytes: bodies[:entry.StoredSize]}}
-				if err := r.sendSegment(ctx, stream, item, Evacuating); err != nil {
+				item := segment.Segment{Header: entry.Header, Body: bufferpool.Copy(bodies[:entry.StoredSize])}
+				err := r.sendSegment(ctx, stream, item, Evacuating)
+				if item.Body.Release(); err != nil {
 					return err
 				}
 				bodies = bodies[entry.StoredSize:]

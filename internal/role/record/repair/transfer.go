@@ -66,7 +66,7 @@ func readFrame(conn *rpc.FrameConn) (byte, *bufferpool.Buffer, error) {
 	return conn.ReadFrame()
 }
 
-// writeSegmentFrame does not retain the body.
+// writeSegmentFrame takes a separate body from the pool, because a connection to this node itself retains it.
 func writeSegmentFrame(conn *rpc.FrameConn, kind byte, item segment.Segment) error {
 	payload := segment.AppendHeader(nil, item.Header)
 	if !hasSeparateBody(kind, item.Header) {
