@@ -2,6 +2,24 @@
 // [Replica], and the reader's [Listing]. They start no goroutine, read no clock and do no I/O of
 // their own, so the same code runs in the product and in a deterministic simulation.
 // docs/design/storage.md states the invariants.
+//
+// A writer passes through these states, and any of them stops at a fence:
+//
+//	opening --> sealing --> active --> draining --> active, in a better nodeset
+//
+// An epoch fixes its members' failure domains, because a partitioned writer that fell back to one domain could acknowledge past
+// the seal. Control opens epochs without domains while only one has a working record node, and for a minute after one of two
+// domains has stalled or has been unreachable for a writer.
+//
+// A yielding writer numbers no more segments, and stops once those in flight are acknowledged. Every recovery then reaches that
+// watermark, so the successor records at once and commits the seal in the background. After a fence the camera has no writer
+// until the seal is stored. Control gives the open imports of a capture node that is down, and its removed cameras' open
+// epochs, to a running one to seal. An import writes only into gaps, or after the log up to a time that a writer idle for 10 s
+// has promised to skip.
+//
+// A camera has at most 8 segments in flight. While the writer's uplink is saturated, or it imports after losing all its
+// cameras, it sends one copy and a record node forwards the second. A record node refuses a segment from after a removal or a
+// change of main_url that its own view has and the writer has missed, and the writer then seals its epoch.
 package protocol
 
 import (
