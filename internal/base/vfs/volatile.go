@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,8 @@ import (
 type PowerLoss struct {
 	// ChangeCount creations, writes, syncs, renames and removals complete first.
 	ChangeCount int `cbor:"ChangeCount"`
+	// ChangeKind, if set, is the only kind that counts: create, write, sync, rename or remove.
+	ChangeKind string `cbor:"ChangeKind"`
 	// CountsFromRead ignores the changes before the next read.
 	CountsFromRead bool `cbor:"CountsFromRead"`
 }
@@ -59,7 +62,7 @@ func (v *Volatile) runChange(kind, path string, untracked, tracked func() error)
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if !v.loss.CountsFromRead {
+	if !v.loss.CountsFromRead && cmp.Or(v.loss.ChangeKind, kind) == kind {
 		if v.loss.ChangeCount--; v.loss.ChangeCount < 0 {
 			v.onLoss(kind+" "+path, v.undoChanges())
 			select {}

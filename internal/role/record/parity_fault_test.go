@@ -34,7 +34,7 @@ func (c *testCluster) losePower(name string, loss vfs.PowerLoss) string {
 	c.waitUntil(func(t *assert.CollectT) { require.False(t, node.IsRunning()) })
 	log, err := os.ReadFile(node.LogPath)
 	require.NoError(c.t, err)
-	losses := regexp.MustCompile(`next_change\W+(\w+) [^"]*?([.\w]{0,8})"\W+undo_error\W+(\w+)`).FindAllSubmatch(log, -1)
+	losses := regexp.MustCompile(`next_change\W+(\w+) [^"]*?([.\w]{0,11})"\W+undo_error\W+(\w+)`).FindAllSubmatch(log, -1)
 	require.NotEmpty(c.t, losses)
 	last := losses[len(losses)-1]
 	require.Contains(c.t, []string{"nil", "null"}, string(last[3]))
@@ -53,22 +53,27 @@ func (c *testCluster) verifyWithoutNodes(segments []api.Segment, names ...string
 	}
 }
 
-// BenchmarkPowerLossAtEachStep cuts a node's power after each number of changes to its disk, from the start of a step. What
+// BenchmarkPowerLossAtEachStep cuts a node's power before each of the first creations, writes, syncs, renames and removals of a step. What
 // was not synced is lost. The video must then survive the loss of another machine. Each case takes about five minutes.
 func BenchmarkPowerLossAtEachStep(b *testing.B) {
-	const maxChangeCount = 24
+	var losses []vfs.PowerLoss
+	for kind, count := range map[string]int{"create": 3, "write": 6, "sync": 8, "rename": 2, "remove": 5} {
+		for index := range count {
+			losses = append(losses, vfs.PowerLoss{ChangeKind: kind, ChangeCount: index})
+		}
+	}
 	for _, victim := range []string{"encoder", "partner", "destination"} {
 		b.Run(victim, func(b *testing.B) {
 			c := startCluster(b, launcher.Options{Retention: 2*minCodedRetention - time.Second}, 7, 12, 0.2, "--repair-delay=1h")
 			c.waitForCodedSegments(24)
 			var changes []string
-			for changeCount := range maxChangeCount {
+			for index, loss := range losses {
 				coded := c.waitForCodedSegments(24)
 				newest := slices.MaxFunc(coded, func(a, b api.Segment) int { return a.End.Compare(b.End) })
 				dataMachines := listDataMachines(slices.DeleteFunc(slices.Clone(coded), func(listed api.Segment) bool {
 					return newest.End.Sub(listed.End) > 4*time.Second
 				}))
-				name, other := "", dataMachines[changeCount%len(dataMachines)]
+				name, other := "", dataMachines[index%len(dataMachines)]
 				switch encoder := c.findEncoder(); victim {
 				case "encoder":
 					name = encoder
@@ -79,11 +84,12 @@ func BenchmarkPowerLossAtEachStep(b *testing.B) {
 						}
 					}
 				default:
-					name = dataMachines[(changeCount+1)%len(dataMachines)]
+					name = dataMachines[(index+1)%len(dataMachines)]
 					c.eraseNodes(name)
 					c.startNode(name)
 				}
-				changes = append(changes, c.losePower(name, vfs.PowerLoss{ChangeCount: changeCount, CountsFromRead: victim == "encoder"}))
+				loss.CountsFromRead = victim == "encoder"
+				changes = append(changes, c.losePower(name, loss))
 				if victim == "destination" { // It had been erased, so only coded video survives another machine.
 					c.verifyWithoutNodes(coded, other)
 				} else {
