@@ -18,6 +18,8 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The second run at 6,000 cameras](second-run-at-6000-cameras.md)
 - [Runs on separate machines](separate-machines.md)
 - [The third run at 6,000 cameras](third-run-at-6000-cameras.md)
+- [The fourth run at 6,000 cameras](fourth-run-at-6000-cameras.md)
+- [The load that breaks a converged machine](breaking-point.md)
 - [Where the time goes at 6,000 cameras](time-at-6000-cameras.md)
 
 ## Cameras and capture
