@@ -94,6 +94,8 @@ type monitor struct {
 	devices            deviceTotals
 	checkedAt          time.Time
 	inboundLinks       []*inboundLink
+	// sharedDelay is planner.State.ComputeSharedDelay, which extends the timeouts of the other roles.
+	sharedDelay time.Duration
 	// resumedAt is the time of the election, or the end of the leader's latest stall.
 	resumedAt time.Time
 	// firstHeartbeatDue is the time from which the silence of a node that was never heard counts.

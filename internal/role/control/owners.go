@@ -72,6 +72,7 @@ func (o *ownerAssigner) runPlanner() {
 	changes, plannedAt := planner.Plan(o.planner, reports, now), o.clock.Now()
 	o.monitor.updateMedianLateShare()
 	o.monitor.updateDeviceTotals()
+	o.monitor.setSharedDelay(o.planner.ComputeSharedDelay())
 	o.monitor.setSlowMachine(o.planner.FindSlowMachine())
 	if o.monitor.setCaptureConditions(o.planner.GetCondition) {
 		o.members.reconcileNodes()

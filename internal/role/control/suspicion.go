@@ -43,6 +43,12 @@ func (m *monitor) discountStall(now time.Time) {
 	m.timekeeping.postponeChoice(m.checkedAt, now)
 }
 
+func (m *monitor) setSharedDelay(delay time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.sharedDelay = delay
+}
+
 // suspectSilentNodes leaves capture nodes to the planner, which compares their silence with that of their peers.
 func (m *monitor) suspectSilentNodes(now time.Time) {
 	if now.Before(m.getGracePeriodEnd()) {
@@ -52,7 +58,7 @@ func (m *monitor) suspectSilentNodes(now time.Time) {
 		if health.role == cluster.RoleCapture || health.isSuspected {
 			continue
 		}
-		timeout := missedHeartbeatLimit * controlclient.GetHeartbeatInterval(health.role)
+		timeout := missedHeartbeatLimit*controlclient.GetHeartbeatInterval(health.role) + m.sharedDelay
 		if health.getSilence(now) >= timeout || m.isOverdueInFailedUnit(health, now) {
 			health.isSuspected = true
 			concurrency.SendSignal(m.changed)

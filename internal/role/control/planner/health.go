@@ -361,13 +361,7 @@ func (s *State) computeSilenceLimit() time.Duration {
 	if len(overdueCounts) == 0 {
 		return minSilenceLimit
 	}
-	var gaps []time.Duration
-	for _, n := range s.nodes {
-		if !n.isDead && n.domain != s.overdueDomain {
-			gaps = append(gaps, n.gaps.get())
-		}
-	}
-	return min(max(time.Duration(gapMargin*float64(computeQuantile(gaps, 0.9))), minSilenceLimit), maxSilenceLimit)
+	return s.computeLimitFromGaps(0.9)
 }
 
 // findLateCameras sets the lateCameras and the late shares of each node, and the late bitrates of each site.
