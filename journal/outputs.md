@@ -26,3 +26,10 @@ memory where the cursor cannot account for them.
 
 Measured with 16 cameras and three gateways, signaling the delivering one six times: takeover after SIGKILL 0.17, 0.24 and 0.21 s,
 after SIGSTOP 1.12, 1.15 and 1.17 s. All 26 alerts arrived, none twice, and the slowest 0.94 s after capture.
+
+## Limits that the manual omits
+
+- An attempt also ends when its alert becomes stale. Of the 128 attempts, 32 are retries. Cameras whose attempts have timed out for over 25 s share fewer, so that an overloaded receiver catches up, and wait at most twice the time beyond those 25 s.
+- Beyond 32,768 stored retries, later ones wait for their turn. Matching onsets are also sent twice across a change of the URL, or 32,768 other alerts.
+- `Retry-After` ends at `faircam output retry`, at another URL, or when every gateway restarts. A retry discards the refusals of sites and types that the output no longer has.
+- `PREFIX/status` is briefly `false` whenever a cut-off gateway takes the session to deliver an alert.
