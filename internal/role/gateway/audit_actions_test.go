@@ -40,4 +40,7 @@ func TestMistypedActionIsRefusedWithTheSimilarOnes(t *testing.T) {
 	for action, related := range relatedActions {
 		require.Subset(t, f.server.router.operationIDs, append([]string{action}, related...))
 	}
+	for id := range operationNotes {
+		require.Contains(t, f.server.router.operationIDs, id)
+	}
 }

@@ -180,7 +180,7 @@ func (r *router) buildOperation(declaration *route) huma.Operation {
 	r.operationIDs = append(r.operationIDs, declaration.id)
 	operation := huma.Operation{
 		OperationID: declaration.id, Method: declaration.method, Path: declaration.path, Summary: declaration.summary,
-		Tags:          []string{strings.Split(declaration.path, "/")[1]},
+		Description: operationNotes[declaration.id], Tags: []string{strings.Split(declaration.path, "/")[1]},
 		DefaultStatus: declaration.status, MaxBodyBytes: declaration.maxBodyBytes, BodyReadTimeout: bodyReadTimeout,
 		SkipValidateBody: declaration.validatesBody, Hidden: declaration.isHidden,
 		Middlewares: huma.Middlewares{func(ctx huma.Context, next func(huma.Context)) {
