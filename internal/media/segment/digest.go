@@ -22,14 +22,10 @@ type Proof struct {
 // ComputeProof computes the checksum last. A body that changes in between then fails its digest.
 func ComputeProof(s Segment) Proof { return Proof{ComputeDigest(s), ComputeChecksum(s.Body.Bytes)} }
 
-// Verify checks that s has the body from which the proof was computed, and sets s.StoredChecksum. A body that has
-// stayed in this process can be damaged but not forged, so its checksum suffices.
-func (p Proof) Verify(s *Segment, isLocal bool) (err error) {
-	if !isLocal || p.StoredChecksum == 0 {
-		err = p.Digest.Verify(*s)
-	} else if _, _, err = splitBody(*s); err == nil && ComputeChecksum(s.Body.Bytes) != p.StoredChecksum {
-		err = describeMismatch(s.Header, "checksum")
-	}
+// Verify checks that s has the body from which the proof was computed, and sets s.StoredChecksum. Within a process the
+// checksum would suffice, but on a body that has left the CPU cache it takes twice as long (journal/recording-cpu.md).
+func (p Proof) Verify(s *Segment) error {
+	err := p.Digest.Verify(*s)
 	if err == nil {
 		s.StoredChecksum = p.StoredChecksum
 	}

@@ -42,19 +42,17 @@ func TestProofRejectsEveryChangedByteAndYieldsTheStoredChecksum(t *testing.T) {
 	body := bufferpool.Copy(bytes.Repeat([]byte{7}, size+CipherOverhead))
 	source := Segment{Header: Header{Size: size, Encrypted: true}, Body: body}
 	proof := ComputeProof(source)
-	for _, isLocal := range []bool{false, true} {
-		for index := range body.Bytes {
-			body.Bytes[index] ^= 1
-			require.ErrorIs(t, proof.Verify(&source, isLocal), ErrCorrupt)
-			require.Zero(t, source.StoredChecksum)
-			body.Bytes[index] ^= 1
-		}
-		received := source
-		require.NoError(t, proof.Verify(&received, isLocal))
-		require.Equal(t, ComputeChecksum(body.Bytes), received.StoredChecksum)
+	for index := range body.Bytes {
+		body.Bytes[index] ^= 1
+		require.ErrorIs(t, proof.Verify(&source), ErrCorrupt)
+		require.Zero(t, source.StoredChecksum)
+		body.Bytes[index] ^= 1
 	}
+	received := source
+	require.NoError(t, proof.Verify(&received))
+	require.Equal(t, ComputeChecksum(body.Bytes), received.StoredChecksum)
 
 	body.Bytes[0] ^= 1
 	proof.StoredChecksum = ComputeChecksum(body.Bytes)
-	require.ErrorIs(t, proof.Verify(&source, false), ErrCorrupt, "whoever changes packets can preserve a checksum")
+	require.ErrorIs(t, proof.Verify(&source), ErrCorrupt, "whoever changes packets can preserve a checksum")
 }

@@ -164,8 +164,6 @@ type Request struct {
 	RequestsYield bool `cbor:"17,keyasint,omitzero"`
 	// Mode applies to KindList and KindRead of a coded epoch.
 	Mode ReadMode `cbor:"30,keyasint,omitzero"`
-	// IsLocal is set by the receiver of a request from its own process.
-	IsLocal bool `cbor:"-"`
 	// Segment travels in binary form. The reference to its body moves with the request.
 	Segment segment.Segment `cbor:"-"`
 }

@@ -267,7 +267,7 @@ func (r *Replica) validateSegment(request *Request) error {
 			request.Epoch)
 	}
 	if s.Encrypted && request.Digest != nil {
-		return segment.Proof{Digest: request.Digest, StoredChecksum: request.StoredChecksum}.Verify(&request.Segment, request.IsLocal)
+		return segment.Proof{Digest: request.Digest, StoredChecksum: request.StoredChecksum}.Verify(&request.Segment)
 	}
 	return r.config.Cipher.Verify(s)
 }

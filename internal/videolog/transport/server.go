@@ -58,7 +58,7 @@ func Serve(server *rpc.Server, handler Handler) {
 			})
 			// The client learns of any failure through the closed connection.
 			_ = receiveMessages(conn, func(received message[protocol.Request], attached segment.Segment) {
-				received.Value.Segment, received.Value.IsLocal = attached, s.peer.IsLocal
+				received.Value.Segment = attached
 				s.dispatchRequest(ctx, received.ID, received.Value)
 			})
 			cancel()
