@@ -101,6 +101,8 @@ func (s *substream) runSession(ctx context.Context, client *rtsp.Client, stream 
 			return err
 		}
 		if repeats.acceptFrame(frame, s.env.Clock.Now()) {
+			frame = frame.RetainData() // The lane and the feed share one copy.
+			defer frame.Buffer.Release()
 			lane.ObserveTimeError(frame.Time, client.GetSessionClock().GetTimeError())
 			lane.SetMainParameters(s.mainFeed.GetParameters())
 			s.offerFrame(lane, frame)
