@@ -82,14 +82,20 @@ func (v *view) HasRemovedNode(role cluster.Role) bool {
 // ListSubset returns the bounded set of record or detect nodes to which this capture node sends new
 // work. For other roles of the caller it returns ListNodes(role).
 func (c *Client) ListSubset(role cluster.Role) []cluster.Node {
-	nodes := c.ListNodes(role)
 	if c.role != cluster.RoleCapture {
-		return nodes
+		return c.ListNodes(role)
 	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	names := slices.Concat(c.subset.RecordNodes, c.subset.DetectNodes)
-	return slices.DeleteFunc(nodes, func(node cluster.Node) bool { return !slices.Contains(names, node.Name) })
+	slices.Sort(names)
+	nodes := make([]cluster.Node, 0, len(names))
+	for _, name := range slices.Compact(names) {
+		if node, found := c.nodes[name]; found && (role == "" || node.Role == role) && node.State != cluster.NodeRemoved {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // GetSettings returns the cluster-wide settings.
