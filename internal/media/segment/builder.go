@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"hash/crc32"
-
 	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/media"
@@ -51,7 +49,7 @@ func (b *Builder) AddFrame(frame media.Frame) {
 
 func (b *Builder) countBytes(data []byte) {
 	b.size += len(data)
-	b.checksum = crc32.Update(b.checksum, castagnoli, data)
+	b.checksum = updateChecksum(b.checksum, data)
 }
 
 func (b *Builder) appendBytes(data []byte) {

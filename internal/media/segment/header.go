@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 	"time"
 
@@ -35,11 +34,6 @@ const (
 
 // ErrCorrupt is wrapped by every error about invalid segment bytes.
 var ErrCorrupt = errors.New("corrupt segment")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// ComputeChecksum returns the CRC32C of data.
-func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // Header describes a segment. Camera, Epoch and Sequence identify it.
 type Header struct {
