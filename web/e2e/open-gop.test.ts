@@ -1,13 +1,13 @@
-import { execFileSync } from 'node:child_process';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import type { Page } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Camera } from '../src/api/types';
-import { encodeTime, SECOND } from '../src/lib/time';
+import { SECOND } from '../src/lib/time';
 import { buildCameraLink } from '../src/state/router';
 import { goToFragment, openPage, readPictureTimes, stepFrame } from './browser';
 import { findFreeAddress, TestCluster } from './cluster';
+import { expectStoredSteps, isSameSequence } from './stored-frames';
 
 /** With open-gop=1, only the stream's first keyframe is an IDR picture. With keyint=26, the others have a leading frame. */
 const ENCODER_SETTINGS: Record<string, string> = {
@@ -84,32 +84,6 @@ const measureGrayShare = (page: Page) =>
       return bytes.filter((_, offset) => offset % 4 === 0 && isGray(offset)).length / (bytes.length / 4);
     });
 
-/**
- * Returns the intervals between the stored frames, in ms. They differ from the encoder's wherever the recorder has
- * corrected its estimate of the capture times.
- */
-async function readStoredIntervals(id: string, start: number, end: number): Promise<number[]> {
-  const { api_url, admin_token } = cluster.readClusterFile();
-  const url = `${api_url}/api/v1/cameras/${id}/video.mp4?start=${encodeTime(start)}&end=${encodeTime(end)}`;
-  const response = await fetch(url, { headers: { Authorization: `Bearer ${admin_token}` } });
-  expect(response.status).toBe(200);
-  const path = join(cluster.directory, `${id}.mp4`);
-  writeFileSync(path, await response.bytes());
-  const readPackets = (field: string) => {
-    const flags = `-v error -show_data_hash md5 -show_entries packet=${field} -of default=nw=1:nk=1`;
-    return execFileSync('ffprobe', [...flags.split(' '), path])
-      .toString()
-      .trim()
-      .split('\n');
-  };
-  const hashes = readPackets('data_hash');
-  expect(new Set(hashes).size, 'no frame is stored twice').toBe(hashes.length);
-  const times = readPackets('pts_time')
-    .map((text) => Number(text) * SECOND)
-    .sort((first, second) => first - second);
-  return times.slice(1).map((time, index) => time - (times[index] ?? NaN));
-}
-
 test.each(['leading-frames', 'intra-refresh'])(
   'a step through %s is one complete frame, also between media segments',
   async (id) => {
@@ -125,19 +99,11 @@ test.each(['leading-frames', 'intra-refresh'])(
       }
       return steps;
     };
-    const isEqualAt = (intervals: number[], offset: number) =>
-      forward.every((step, index) => Math.abs(step - (intervals[offset + index] ?? NaN)) < 2);
     const forward = await takeSteps('.');
     const backward = (await takeSteps(',')).map((step) => -step).reverse();
-    const stored = await readStoredIntervals(id, start - SECOND, start + 7 * SECOND);
-    const description = JSON.stringify({ forward, backward, stored });
-    expect(
-      stored.some((_, offset) => isEqualAt(stored, offset)),
-      description,
-    ).toBe(true);
-    expect(isEqualAt(backward, 0), description).toBe(true);
+    await expectStoredSteps(cluster, id, start, id === 'leading-frames' ? 26 : 25, forward);
+    expect(isSameSequence(forward, backward), JSON.stringify({ forward, backward })).toBe(true);
     expect(Math.min(...forward)).toBeGreaterThanOrEqual(id === 'intra-refresh' ? frameDuration / 2 - 1 : 2);
-    expect(Math.max(...forward), 'no frame is missing').toBeLessThan(1.5 * frameDuration);
   },
 );
 
