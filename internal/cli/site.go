@@ -61,7 +61,8 @@ func (c *siteSetCommand) Run(ctx context.Context, s *Session) error {
 	case limit != nil:
 		site.EscalateAfterSeconds = new(int(limit.Seconds()))
 	}
-	if err := s.Call(ctx, http.MethodPut, apiclient.BuildPath("sites", c.Name), nil, site, &site); err != nil {
+	site, err := apiclient.Fetch[api.Site](ctx, s.Client, http.MethodPut, apiclient.BuildPath("sites", c.Name), nil, site)
+	if err != nil {
 		return err
 	}
 	warnAboutUnknownSites(ctx, s, []string{site.Name})

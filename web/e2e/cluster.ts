@@ -151,8 +151,13 @@ export class TestCluster {
   }
 
   async restartNode(name: string, ...flags: string[]): Promise<void> {
-    const node = this.findNode(name);
     this.signalNode(name, 'SIGKILL');
+    await this.startNode(name, ...flags);
+  }
+
+  /** Starts a node that has been killed. */
+  async startNode(name: string, ...flags: string[]): Promise<void> {
+    const node = this.findNode(name);
     await vi.waitFor(() => expect(existsSync(`/proc/${this.getPid(name)}`)).toBe(false), STARTUP_TIMEOUT);
     this.restartedPids.set(name, this.startProcess(...node.command, ...flags));
   }

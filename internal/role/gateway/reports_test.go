@@ -1,12 +1,17 @@
 package gateway
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
@@ -151,4 +156,80 @@ func BenchmarkAvailability(b *testing.B) {
 		require.Len(b, rows, 6000)
 		require.InDelta(b, 31*(23*3600-1), rows[0].RecordedSeconds, 0.001)
 	}
+}
+
+// BenchmarkUnarchivedAvailability reads a day of 6,000 cameras, each with a gap, from the record nodes.
+func BenchmarkUnarchivedAvailability(b *testing.B) {
+	const cameraCount = 6000
+	f := newFixture(b)
+	cameras := make([]api.CameraInput, cameraCount)
+	for index := range cameras {
+		cameras[index] = api.CameraInput{ID: fmt.Sprint("camera-", index), CameraSpec: api.CameraSpec{
+			MainURL: cameraURL, Site: fmt.Sprint("Station ", index/80), BitrateMbps: 0.01,
+		}}
+	}
+	results, err := f.client.PutCameras(b.Context(), cameras)
+	require.NoError(b, err)
+	require.Nil(b, results[cameraCount-1].Problem)
+	start := f.getTime()
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for _, camera := range cameras {
+		writers.Go(func() error {
+			waitUntil(b, "the camera has an owner", func() bool {
+				stored, _ := f.captureView.GetCamera(camera.ID)
+				return stored.Owner != ""
+			})
+			f.recordFrames(camera.ID, slices.Concat(newOpaqueFrames(start, time.Second, 10),
+				newOpaqueFrames(start.Add(2*time.Second), time.Second, 10)), 25)
+			f.storeGap(camera.ID, start.Add(time.Second), cluster.CauseCameraStalled)
+			return nil
+		})
+	}
+	require.NoError(b, writers.Wait())
+	for b.Loop() {
+		rows, err := apiclient.ListAll[api.Availability](b.Context(), f.client, "/reports/availability", nil)
+		require.NoError(b, err)
+		require.Len(b, rows, cameraCount)
+		require.Equal(b, []float64{2, 1}, []float64{rows[0].RecordedSeconds, rows[0].GapSeconds["camera_stalled"]})
+	}
+}
+
+// BenchmarkResponseSummary reads a month of 100,000 alerts on 6,000 cameras, each with an operator's update.
+func BenchmarkResponseSummary(b *testing.B) {
+	const alertCount = 100_000
+	f := newFixture(b)
+	f.setEscalationLimit("east", 60)
+	var writers errgroup.Group
+	writers.SetLimit(1000)
+	for index := range alertCount {
+		alert := newAlert(fmt.Sprint("camera-", index%6000), f.getTime().Add(-time.Duration(index)*25*time.Second))
+		alert.Origin = &cluster.EventOrigin{Site: fmt.Sprint("Station ", index%6000/80)}
+		update, err := makeUpdateEvent(&alert, alert.Origin.Site, api.AlertUpdate{
+			ID: rand.Text(), AlertID: alert.ID, Camera: alert.Camera, State: api.AlertResolved, User: "mei", Time: alert.Time.Add(time.Minute).Std(),
+		})
+		require.NoError(b, err)
+		writers.Go(func() error { return f.server.publisher.Store(b.Context(), update, alert) })
+	}
+	require.NoError(b, writers.Wait())
+	for b.Loop() {
+		summary, err := apiclient.Fetch[api.ResponseSummary](b.Context(), f.client, http.MethodGet, "/reports/response-summary", nil, nil)
+		require.NoError(b, err)
+		require.Equal(b, alertCount, summary.Users[0].AlertCount)
+	}
+}
+
+func TestEscalationsOutlastTheirLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	id := f.storeAlert("a", f.putCamera("a", "east"))
+	response := f.send(getAdminToken(), http.MethodPut, "/sites/East", `{"escalate_after_seconds":60}`)
+	require.Contains(t, response.body, `\"east\" is in use`, "a mistyped site would never escalate")
+	f.setEscalationLimit("east", 60)
+	f.advanceClock(time.Minute)
+	isEscalated := func() bool { return strings.Contains(f.get("/alerts/"+id).body, "escalated_at") }
+	waitUntil(t, "the alert is escalated", isEscalated)
+	f.setEscalationLimit("east", 0)
+	require.True(t, isEscalated())
+	require.NotContains(t, f.get("/sites").body, "escalate_after_seconds")
 }

@@ -118,6 +118,8 @@ func (s *cameraService) setEscalationLimit(call *request, site string, seconds i
 		return s.deleteEscalationLimit(call, site)
 	} else if err := s.control.RequireClusterVersion(cluster.FormatVersion3, "escalate_after_seconds"); err != nil {
 		return err
+	} else if err := s.directory.checkSiteSpellings([]string{site}, func(int) string { return "path.name" }); err != nil {
+		return err
 	}
 	_, err := s.control.PutDocument(call, escalation.LimitKind, site, strconv.AppendInt(nil, int64(seconds), 10), controlclient.AnyRevision)
 	return err
@@ -128,7 +130,8 @@ func (s *cameraService) deleteEscalationLimit(call *request, site string) error 
 	if _, exists := s.control.GetDocument(escalation.LimitKind, site); !exists {
 		return nil
 	}
-	return s.control.DeleteDocument(call, escalation.LimitKind, site, controlclient.AnyRevision)
+	_, err := s.control.PutDocument(call, escalation.LimitKind, site, []byte("0"), controlclient.AnyRevision)
+	return err
 }
 
 // changeSiteInCells repeats the call in each cell that has had a camera of the site, and returns their number of cameras.

@@ -71,6 +71,11 @@ func (n *cameraNames) indexCameras() {
 // checkGrantSites refuses a site that no camera has or had if cameras have another spelling of it. It accepts one that is
 // listed with that spelling, as the correction of a site's name requires in advance.
 func (d *cameraDirectory) checkGrantSites(sites []string) error {
+	return d.checkSiteSpellings(sites, func(index int) string { return fmt.Sprintf("body.sites[%d]", index) })
+}
+
+// checkSiteSpellings is checkGrantSites for sites at other locations of a request.
+func (d *cameraDirectory) checkSiteSpellings(sites []string, getLocation func(index int) string) error {
 	names := cameraNames{cameras: d.cameras.List()}
 	names.indexCameras()
 	cellSites := d.hub.ListSites()
@@ -84,7 +89,7 @@ func (d *cameraDirectory) checkGrantSites(sites []string) error {
 		})
 	}
 	for index, site := range sites {
-		err := names.sites.checkName(fmt.Sprintf("body.sites[%d]", index), site)
+		err := names.sites.checkName(getLocation(index), site)
 		used := names.sites[foldName(site)]
 		if err != nil && !isKnown(site) && (!slices.Contains(sites, used) || !isKnown(used)) {
 			return err

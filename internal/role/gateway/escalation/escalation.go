@@ -25,7 +25,8 @@ import (
 	"github.com/faircam/faircam/internal/eventlog"
 )
 
-// LimitKind has a site's name as its key and its limit in decimal seconds as its value.
+// LimitKind has a site's name as its key and its limit in decimal seconds as its value. A removed limit stays as 0, since
+// a cluster without any such document has no escalations to read.
 const LimitKind = "site_escalation/1"
 
 const (
@@ -50,7 +51,7 @@ type Control interface {
 func ListLimits(control Control) map[string]int {
 	limits := map[string]int{}
 	for _, document := range control.ListDocuments(LimitKind) {
-		if seconds, err := strconv.Atoi(string(document.Value)); err == nil {
+		if seconds, err := strconv.Atoi(string(document.Value)); err == nil && seconds > 0 {
 			limits[document.Key] = seconds
 		}
 	}
