@@ -16,6 +16,7 @@ type AlertCommand struct {
 	Acknowledge alertAcknowledgeCommand `cmd:"" aliases:"ack" help:"Tell the other operators that you handle an alert."`
 	Resolve     alertResolveCommand     `cmd:"" help:"Close an alert."`
 	Reopen      alertReopenCommand      `cmd:"" help:"Make an alert open again."`
+	Annotate    alertAnnotateCommand    `cmd:"" help:"Only add a note."`
 	Options     `embed:""`
 }
 
@@ -131,4 +132,10 @@ type alertReopenCommand struct{ AlertUpdate }
 
 func (c *alertReopenCommand) Run(ctx context.Context, s *Session) error {
 	return c.sendUpdate(ctx, s, s.ReopenAlert)
+}
+
+type alertAnnotateCommand struct{ AlertUpdate }
+
+func (c *alertAnnotateCommand) Run(ctx context.Context, s *Session) error {
+	return c.sendUpdate(ctx, s, s.AnnotateAlert)
 }

@@ -53,6 +53,16 @@ test('a zone that is deleted during its Disarm dialog disarms no other zone', as
   expect((await getCamera('platform')).disarmed_zones).toBeUndefined();
 });
 
+test('a zone is disarmed although another one was deleted during its dialog', async () => {
+  await changeCamera('platform', { zones: [ROOF, TRACK], zone_settings: [{ name: 'Roof' }, { name: 'Track' }] });
+  const page = await openFragment('#/cameras?ids=platform');
+  await getButton(page, 'Zones').click();
+  await getButton(page, 'Disarm').nth(1).click();
+  await changeCamera('platform', { zones: [TRACK], zone_settings: [{ name: 'Track' }] });
+  await submitDialog(page, 'Disarm for 15 min');
+  expect((await getCamera('platform')).disarmed_zones).toMatchObject([{ zone: 0 }]);
+});
+
 test('a renamed zone stays disarmed, as the form says, and a lost reply is no conflict', async () => {
   await cluster.requestJson('PUT', '/cameras/platform/zones/0/disarm', { duration_seconds: 600 });
   const page = await openFragment('#/cameras?ids=platform');

@@ -46,6 +46,7 @@ test('a new alert is named above nine critical ones, and moves no row under the 
   await link.hover();
   await raiseAlerts('north-4');
   await getRow(page, 'north-4').waitFor();
+  await page.getByText('1 new row at the end').waitFor();
   await page.mouse.down();
   await page.mouse.up();
   await expect.poll(() => page.url()).toContain('ids=north-3');
@@ -205,11 +206,21 @@ test('a note undoes no reopening, and a resolve after a lost reply and a reopeni
   await getButton(page, 'Resolve').click();
   await expect.poll(() => listAlerts('south-7')).toMatchObject([{ state: 'resolved' }]);
 
-  await page.route('**/resolve*', (route) => reopenAlert().then(() => route.continue()));
+  await page.route('**/annotate*', (route) => reopenAlert().then(() => route.continue()));
   await page.getByLabel('Note').fill('a cleaner');
   await getButton(page, 'Add note').click();
   await page.getByLabel('History').getByText('a cleaner').waitFor();
   expect(await listAlerts('south-7')).toMatchObject([{ state: 'open' }]);
+});
+
+test('an open alert takes a note, and stays open and new', async () => {
+  const page = await signIn();
+  await getRow(page, 'south-9').click();
+  await page.getByLabel('Note').fill('guard is on the way');
+  await getButton(page, 'Add note').click();
+  await page.getByLabel('History').getByText('mei added a note').waitFor();
+  expect(await getRow(page, 'south-9').innerText()).toMatch(/Open\s+mei: guard is on the way/);
+  expect(await listAlerts('south-9')).toMatchObject([{ state: 'open', reopen_count: 0 }]);
 });
 
 test('a delayed resolve undoes no reopening, and says so', async () => {

@@ -35,6 +35,18 @@ test('a hub shows the alerts and video of its cells, and names the one that it d
   expect(new URL((await reload).url()).searchParams.get('site')).not.toBeNull();
   await openScreen(page, 'Coverage');
   await page.getByText('1 of 2 cameras are recording, 1 unknown').waitFor();
+  await openScreen(page, 'Reports');
+  await page.getByText('These stations do not answer, and are missing: cell-1.').waitFor();
+  await page
+    .getByRole('row')
+    .filter({ hasText: /^Central.*%/ })
+    .waitFor();
+  await page.getByLabel('Site', { exact: true }).selectOption('Central');
+  await page.getByText('These stations do not answer').waitFor({ state: 'detached' });
+  await page
+    .getByRole('row')
+    .filter({ hasText: /^Central.*%/ })
+    .waitFor();
   await openScreen(page, 'Cluster');
   await page.getByText('Cells 2').click();
   await page

@@ -315,6 +315,8 @@ test('a hung gateway shows a banner, and the missed alert arrives marked stale',
   await cluster.restartNode('gateway-0');
   await banner.waitFor({ state: 'detached' });
   await getAlertRows(page, 'harbor-2').getByText('Stale').waitFor();
+  await page.reload();
+  await getAlertRows(page, 'harbor-2').getByText('Stale').waitFor();
   // A banner that ends during a click moves the button.
   await expect.poll(() => page.getByRole('alert').count()).toBe(0);
 

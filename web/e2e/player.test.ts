@@ -1,7 +1,7 @@
 import type { Page as BrowserPage } from 'playwright-core';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import type { Camera, Gap, Page } from '../src/api/types';
-import { parseInterval, SECOND } from '../src/lib/time';
+import { DAY, parseInterval, SECOND } from '../src/lib/time';
 import { buildCameraLink } from '../src/state/router';
 import {
   getButton,
@@ -11,9 +11,11 @@ import {
   readPictureTimes,
   readPlayheadTime,
   stepFrame,
+  submitDialog,
   waitForPlayback,
 } from './browser';
 import { TestCluster } from './cluster';
+import { expectStoredSteps, isSameSequence } from './stored-frames';
 
 /** The simulator draws the time into a picture of this height or more. */
 const STREAM = { bitrate_mbps: 0.5, height: 360 };
@@ -68,13 +70,11 @@ test.each([
   const page = await openPlayer([id], startTime, true);
   // The steps of 2.5 s cross a boundary between media segments, wherever they start.
   const count = (2.5 * SECOND) / frameDuration;
-  for (const [key, direction] of [
-    ['.', 1],
-    [',', -1],
-  ] as const) {
-    for (let index = 0; index < count; index++)
-      expect(Math.abs((await stepFrame(page, key)) - direction * frameDuration)).toBeLessThan(frameDuration / 4);
-  }
+  const [forward, backward]: [number[], number[]] = [[], []];
+  for (let index = 0; index < count; index++) forward.push(await stepFrame(page, '.'));
+  for (let index = 0; index < count; index++) backward.unshift(-(await stepFrame(page, ',')));
+  await expectStoredSteps(cluster, id, startTime, SECOND / frameDuration, forward);
+  expect(isSameSequence(forward, backward), JSON.stringify({ forward, backward })).toBe(true);
   await expectPicturesAtPlayhead(page);
 });
 
@@ -88,10 +88,12 @@ test('a step into a segment that is still loading is one frame', async () => {
   await page.getByText('Feed live').waitFor();
   await goToFragment(page, buildCameraLink(['b-frames'], startTime + SECOND, true));
   await expect.poll(() => readPictureTimes(page)).toHaveLength(1);
+  const steps: number[] = [];
   for (let index = 0; index < 63; index++) {
-    expect(Math.abs((await stepFrame(page, '.')) - 40)).toBeLessThan(10);
+    steps.push(await stepFrame(page, '.'));
     await expectPicturesAtPlayhead(page);
   }
+  await expectStoredSteps(cluster, 'b-frames', startTime + SECOND, 25, steps);
 });
 
 test('playing into a gap leaves the last frame before it', async () => {
@@ -214,4 +216,100 @@ test('at 8× on a slow CPU, four pictures match the time', async () => {
     for (const offset of (await measurePictureOffsets(page)).slice(0, 3))
       expect(Math.abs(offset - SECOND / 2)).toBeLessThan(SECOND / 2 + CLOCK_TOLERANCE_MS);
   }
+});
+
+test('reverse and fast playback show keyframes in their order, and a pause keeps the picture', async () => {
+  await waitForVideo('fps-10', startTime + 22 * SECOND);
+  const page = await openPlayer(['fps-10'], startTime + 20 * SECOND, true);
+  const recorder = await page.locator('canvas').evaluateHandle((canvas: HTMLElement) => {
+    const times: number[] = [];
+    new MutationObserver(() => times.push(Number(canvas.dataset.captureTime))).observe(canvas, {
+      attributeFilter: ['data-capture-time'],
+    });
+    return times;
+  });
+  const takeTimes = () => recorder.evaluate((times) => times.splice(0));
+  await page.getByLabel('Speed').selectOption('Reverse 4×');
+  await getButton(page, 'Play (Space)').click();
+  await expect.poll(() => recorder.evaluate((times) => new Set(times).size)).toBeGreaterThan(3);
+  await page.keyboard.press(' ');
+  const reverseTimes = await takeTimes();
+  expect(reverseTimes).toEqual(reverseTimes.toSorted((first, second) => second - first));
+
+  await goToFragment(page, buildCameraLink(['fps-10'], startTime + 15 * SECOND, true));
+  await page.getByLabel('Speed').selectOption('Reverse 1×');
+  await Promise.all([page.waitForResponse('**/keyframe.mp4*'), page.keyboard.press(' ')]);
+  await expect.poll(async () => (await readPictureTimes(page))[0]).toBeLessThan(startTime + 14 * SECOND);
+  await page.keyboard.press(' ');
+  await expect.poll(async () => (await readPictureTimes(page))[0] === (await readPlayheadTime(page))).toBe(true);
+  await expectPicturesAtPlayhead(page);
+
+  await goToFragment(page, buildCameraLink(['fps-10'], startTime + SECOND, true));
+  await page.getByLabel('Speed').selectOption('16×');
+  await Promise.all([page.waitForResponse('**/keyframe.mp4*'), page.keyboard.press(' ')]);
+  await page.locator('[title="Live view (L)"][aria-pressed=true]').waitFor();
+  await waitForPlayback(page, 1);
+});
+
+test('a link that is too slow for the main stream is named, and carries the substream', async () => {
+  const page = await openPage(cluster.signInLink);
+  await page.getByText('Feed live').waitFor();
+  await page.routeWebSocket('**/live', (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => {
+      if (!String(message).includes('"main"')) server.send(message);
+    });
+  });
+  await goToFragment(page, buildCameraLink(['fps-10']));
+  await page.reload();
+  await page.getByText('The link to the gateway may be too slow').waitFor();
+  await getButton(page, 'Show the substream').click();
+  await waitForPlayback(page, 1);
+  await getButton(page, 'Substream').click();
+  await getButton(page, 'Show the substream').waitFor();
+});
+
+test('a selection that is panned out of view is not exported, and the timeline spans 90 days', async () => {
+  const page = await openPlayer(['fps-10'], startTime + 5 * SECOND, true);
+  const { x = 0, y = 0, width = 0 } = (await page.locator('.timeline-track').boundingBox()) ?? {};
+  async function dragBetween(from: number, to: number) {
+    await page.mouse.move(x + from * width, y + 10);
+    await page.mouse.down();
+    await page.mouse.move(x + to * width, y + 10, { steps: 3 });
+    await page.mouse.up();
+  }
+  async function readExportStart() {
+    await getButton(page, 'Export').click();
+    const start = await page.getByRole('dialog').getByLabel('Start').inputValue();
+    await submitDialog(page, 'Cancel');
+    return start;
+  }
+  const defaultStart = await readExportStart();
+  await page.keyboard.down('Shift');
+  await dragBetween(0.5, 0.6);
+  await page.keyboard.up('Shift');
+  expect(await readExportStart()).not.toBe(defaultStart);
+  await dragBetween(0.1, 0.9);
+  expect(await readExportStart()).toBe(defaultStart);
+  await Promise.all([
+    page.waitForResponse((reply) => {
+      const start = Date.parse(new URL(reply.url()).searchParams.get('start') ?? '');
+      return reply.url().includes('/timeline?') && reply.ok() && start < startTime - 80 * DAY;
+    }),
+    getButton(page, '90 d').click(),
+  ]);
+});
+
+test("a dead camera's cause stays when the gateway reports that no frame arrives", async () => {
+  const page = await openPlayer(['fps-50']);
+  const notice = page
+    .waitForEvent('websocket')
+    .then((socket) => socket.waitForEvent('framereceived', ({ payload }) => String(payload).includes('"error"')));
+  await page.reload();
+  await cluster.injectCameraFault('disconnect', ['fps-50'], 600);
+  await notice;
+  await page
+    .locator('.tile-overlay')
+    .getByText(/^No live video\s*Camera (unreachable|disconnected)$/)
+    .waitFor();
 });

@@ -27,6 +27,11 @@ func (c *Client) ReopenAlert(ctx context.Context, id, note string) (api.Alert, e
 	return c.updateAlert(ctx, id, "reopen", api.AlertNote{Note: note})
 }
 
+// AnnotateAlert adds a note and leaves the alert's state.
+func (c *Client) AnnotateAlert(ctx context.Context, id, note string) (api.Alert, error) {
+	return c.updateAlert(ctx, id, "annotate", api.AlertNote{Note: note})
+}
+
 // updateAlert sends an idempotency key, so that a retry on another gateway stores no second update.
 func (c *Client) updateAlert(ctx context.Context, id, action string, body api.AlertNote) (api.Alert, error) {
 	ctx, body.IdempotencyKey = context.WithValue(ctx, idempotentKey{}, true), rand.Text()

@@ -30,6 +30,7 @@ var expectedAccess = map[string]string{
 	"create_playback_link":  "viewer",
 	"acknowledge_alert":     "operator",
 	"resolve_alert":         "operator",
+	"annotate_alert":        "operator",
 	"reopen_alert":          "operator",
 	"create_case_holds":     "operator",
 	"create_hold":           "operator",

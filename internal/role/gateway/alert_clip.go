@@ -44,7 +44,7 @@ func (s *playbackService) writeAlertClip(call *request, input *AlertPath) error 
 		if err != nil {
 			return err
 		}
-		call.writer.Header().Set("Faircam-Start-Time", start.String())
+		call.writer.Header().Set(startTimeHeader, start.String())
 		_, err = s.library.WriteMP4(call, output, event.Camera, interval, call.earliestVideoTime)
 		return err
 	})

@@ -81,6 +81,9 @@ func (s *alertService) readAlertSet(ctx context.Context, events []cluster.Event,
 	return eventlog.NewAlertSet(alerts, updates)
 }
 
+// unchangedState is the state of an update that only adds a note.
+const unchangedState = ""
+
 type updateAlertInput struct {
 	AlertPath
 	ReopenCount int `query:"reopen_count" minimum:"0" doc:"The alert's reopen_count as the caller read it. The update then undoes no later reopening."`
@@ -93,6 +96,9 @@ func (s *alertService) updateAlert(call *request, input *updateAlertInput, state
 		return nil, err
 	}
 	body := *cmp.Or(input.Body, &api.AlertNote{})
+	if state == unchangedState && strings.TrimSpace(body.Note) == "" {
+		return nil, newFieldProblem("body.note", body.Note, "give the text of the note")
+	}
 	if call.auditDetail = body.Note; body.FalseAlarm {
 		if state != api.AlertResolved {
 			return nil, newFieldProblem("body.false_alarm", true, "only a resolution marks a false alarm: use /resolve, or omit it")
@@ -148,6 +154,9 @@ func (s *alertService) buildUpdate(call *request, set *eventlog.AlertSet, covere
 	}
 	if state == api.AlertOpen && current.State != api.AlertOpen {
 		update.ReopenCount++
+	}
+	if state == unchangedState { // An update that another operator stores meanwhile outranks it.
+		update.State, update.ReopenCount = current.State, current.ReopenCount
 	}
 	key := cmp.Or(body.IdempotencyKey, fmt.Sprintf("%d %s", update.ReopenCount, update.Note))
 	if body.FalseAlarm {

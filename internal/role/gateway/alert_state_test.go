@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
@@ -223,4 +224,22 @@ func TestReopeningAnOpenAlertKeepsItsNote(t *testing.T) {
 	_, err = f.client.AcknowledgeAlert(t.Context(), id, "")
 	require.NoError(t, err)
 	require.Equal(t, []string{id}, listAlertIDs(t, f.client, "state="+api.AlertAcknowledged))
+}
+
+func TestNoteLeavesAnAlertInEachState(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	id := f.storeAlert("a", f.putCamera("a", "east"))
+	_, err := f.client.AnnotateAlert(t.Context(), id, " ")
+	requireProblem(t, err, http.StatusUnprocessableEntity, "body.note")
+	for _, change := range []func(context.Context, string, string) (api.Alert, error){
+		f.client.ReopenAlert, f.client.AcknowledgeAlert, f.client.ResolveFalseAlarm, f.client.ReopenAlert,
+	} {
+		before, err := change(t.Context(), id, "")
+		require.NoError(t, err)
+		after, err := f.client.AnnotateAlert(t.Context(), id, "a cleaner")
+		require.NoError(t, err)
+		require.Len(t, after.Updates, len(before.Updates)+1)
+		require.Equal(t, []any{before.State, before.ReopenCount, before.FalseAlarm}, []any{after.State, after.ReopenCount, after.FalseAlarm})
+	}
 }

@@ -55,6 +55,7 @@ func (s *alertService) addRoutes(routes *router) {
 		{"acknowledge", api.AlertAcknowledged, "Mark an alert acknowledged"},
 		{"resolve", api.AlertResolved, "Mark an alert resolved"},
 		{"reopen", api.AlertOpen, "Make an alert open again"},
+		{"annotate", unchangedState, "Leave an alert in its state"},
 	} {
 		addRoute(routes, route{
 			id: action.name + "_alert", method: http.MethodPost, path: "/alerts/{alert_id}/" + action.name,

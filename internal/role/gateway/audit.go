@@ -61,6 +61,7 @@ var relatedActions = map[string][]string{
 	"export_evidence_zip": {"export_case", "export_masked", "export_masked_zip"},
 	"export_masked":       {"export_masked_zip"},
 	"put_cameras":         {"import_cameras"},
+	"view_recording":      {"view_keyframe"},
 	"view_live":           {"view_live_stream"},
 }
 

@@ -72,17 +72,18 @@ type listCamerasInput struct {
 	Camera         string `query:"camera" doc:"Camera IDs, separated by commas. Unknown ones are omitted."`
 	Search         string `query:"search" maxLength:"200" doc:"Words that the site, name or ID must each contain, in any case and without regard to accents."`
 	Stages         bool   `query:"stages" doc:"Include each camera's stage statistics."`
-	IncludeRemoved bool   `query:"include_removed" doc:"Include removed cameras whose video has not expired."`
+	IncludeRemoved bool   `query:"include_removed" doc:"Include removed cameras whose video has not expired. One that has left the caller's sites is removed with cause site_changed."`
 }
 
 func (s *cameraService) listCameras(call *request, input *listCamerasInput) (*jsonReply[api.Page[api.Camera]], error) {
 	ids, search := call.getQueryList("camera"), cameraspec.ParseSearch(input.Search)
-	cameras := s.directory.selectCameras(call, func(camera *cluster.Camera) bool {
+	matches := func(camera *cluster.Camera) bool {
 		_, hasID := slices.BinarySearch(ids, camera.ID)
 		return (camera.RemovedAt == 0 || input.IncludeRemoved) && (input.Site == "" || camera.Spec.Site == input.Site) &&
 			(!input.WithoutSite || camera.Spec.Site == "") && (len(ids) == 0 || hasID) &&
 			(len(search) == 0 || search.IsMatch(cameraspec.BuildSearchText(camera.ID, camera.Spec.Site, camera.Spec.Name)))
-	})
+	}
+	cameras := s.addFormerCameras(call, s.directory.selectCameras(call, matches), matches)
 	page, err := selectPage(call, input.PageQuery, cameras, func(camera *cluster.Camera) string { return camera.ID })
 	if err != nil {
 		return nil, err
@@ -91,6 +92,7 @@ func (s *cameraService) listCameras(call *request, input *listCamerasInput) (*js
 		return nil, err
 	}
 	items := convertSlice(s.cameras.GetStatuses(call, page.Items, input.Stages), s.convertCamera)
+	s.markFormerCameras(items)
 	return cellList[api.Camera]{
 		PageQuery: input.PageQuery, PartialQuery: input.PartialQuery, site: input.Site,
 		filter: hub.CameraFilter{Search: search, IsWithoutSite: input.WithoutSite},

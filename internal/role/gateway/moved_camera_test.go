@@ -66,3 +66,24 @@ func TestReleaseOfAHoldAcrossAMoveIsInTheAuditLogOfBothSites(t *testing.T) {
 		})
 	}
 }
+
+func TestFormerSiteListsAMovedCameraAsItWas(t *testing.T) {
+	t.Parallel()
+	central := newFixture(t)
+	north := central.startCell(t, "north", "east", "south")
+	for _, spec := range []api.CameraSpec{{Site: "east", Name: "Platform 1"}, {Site: "west", Name: "Cash room"}} {
+		spec.MainURL = cameraURL
+		_, err := central.client.PutCamera(t.Context(), "north.east", spec)
+		require.NoError(t, err)
+	}
+	require.NoError(t, central.server.hub.RefreshCameras(t.Context(), "north"))
+	for _, gateway := range []*testGateway{north.testGateway, central.testGateway} {
+		listCameras := func(site, query string) string {
+			return gateway.send(gateway.createToken("viewer", site).Token, http.MethodGet, "/cameras?"+query, "").body
+		}
+		listed := listCameras("east", "include_removed=true&site=east")
+		require.Regexp(t, `"id":"north.east".*"name":"Platform 1","site":"east".*"state":"removed","cause":"site_changed"`, listed)
+		require.NotRegexp(t, `\bwest|Cash|rtsp:|capture-`, listed)
+		require.NotContains(t, listCameras("east", "")+listCameras("south", "include_removed=true"), "north.east")
+	}
+}

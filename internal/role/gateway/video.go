@@ -59,6 +59,7 @@ func (s *playbackService) addRoutes(routes *router) {
 	s.addEvidenceRoutes(routes)
 	s.addMaskedEvidenceRoutes(routes)
 	s.addAlertClipRoutes(routes)
+	s.addKeyframeRoutes(routes)
 }
 
 func (s *playbackService) addVideoRoutes(routes *router) {

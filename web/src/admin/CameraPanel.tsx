@@ -3,7 +3,7 @@ import { useState } from 'preact/hooks';
 import { removeCamera } from '../api/commands';
 import { queryCamera } from '../api/queries';
 import type { Camera } from '../api/types';
-import { getCameraHealth } from '../camera/camera-health';
+import { getCameraHealth, hasLeftSites } from '../camera/camera-health';
 import { getRowKey, isLoaded, UnloadedCameraLabel, useCameraRows, type CameraRow } from '../camera/camera-rows';
 import { formatIdentifier, formatQuantity } from '../lib/format';
 import { storeCamera } from '../state/directory';
@@ -48,21 +48,22 @@ export function CameraPanel() {
   const { run, error } = useAction();
   const { rows: cameras, warning } = useCameraRows(search);
 
-  const renderActions = (camera: Camera) => (
-    <>
-      <Button variant="plain" onClick={() => run(`Load camera ${camera.id}`, () => editCamera(camera.id))}>
-        {camera.state === 'removed' ? 'Restore' : 'Edit'}
-      </Button>
-      {camera.state !== 'removed' && (
-        <ConfirmButton
-          label="Remove"
-          target={`camera ${camera.id}`}
-          consequence="Recording and alerts stop. Its video stays readable until it expires."
-          onConfirm={() => removeCamera(camera.id).then(() => storeCamera({ ...camera, state: 'removed' }))}
-        />
-      )}
-    </>
-  );
+  const renderActions = (camera: Camera) =>
+    !hasLeftSites(camera) && (
+      <>
+        <Button variant="plain" onClick={() => run(`Load camera ${camera.id}`, () => editCamera(camera.id))}>
+          {camera.state === 'removed' ? 'Restore' : 'Edit'}
+        </Button>
+        {camera.state !== 'removed' && (
+          <ConfirmButton
+            label="Remove"
+            target={`camera ${camera.id}`}
+            consequence="Recording and alerts stop. Its video stays readable until it expires."
+            onConfirm={() => removeCamera(camera.id).then(() => storeCamera({ ...camera, state: 'removed' }))}
+          />
+        )}
+      </>
+    );
   const toolbar = (
     <>
       <SearchBox label="Site or camera" value={search} onChange={setSearch} />

@@ -5,6 +5,11 @@ import { formatIdentifier } from '../lib/format';
 const ACTION_LABELS: Record<string, string> = {
   put_camera: 'Save camera',
   put_cameras: 'Import cameras',
+  import_cameras: 'Import cameras in the console',
+  annotate_alert: 'Add a note to an alert',
+  view_keyframe: 'View recording in reverse or fast',
+  export_masked: 'Export masked evidence',
+  export_masked_zip: 'Export masked evidence as a plain download',
   put_user: 'Save user',
   put_group: 'Save group',
   put_site: 'Save site',

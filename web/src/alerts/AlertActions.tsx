@@ -61,20 +61,15 @@ export function AlertActions({ alert }: { alert: TrackedAlert }) {
           if (event.key === 'Escape') event.currentTarget.blur();
         }}
       />
-      <div class="columns">
-        {isOpen ? (
-          <Button icon={Check} variant="primary" disabled={isPending} onClick={() => submitAction('acknowledge')}>
-            Acknowledge
-          </Button>
-        ) : (
-          <Button
-            icon={MessageSquare}
-            disabled={isPending || !note.trim()}
-            onClick={() => submitAction(isResolved ? 'resolve' : 'acknowledge', 'Add a note to')}
-          >
-            Add note
-          </Button>
-        )}
+      <div class="alert-actions">
+        <Button
+          icon={Check}
+          variant={isOpen ? 'primary' : 'default'}
+          disabled={isPending || !isOpen}
+          onClick={() => submitAction('acknowledge')}
+        >
+          Acknowledge
+        </Button>
         <Button
           icon={CheckCheck}
           variant={alert.state === 'acknowledged' ? 'primary' : 'default'}
@@ -89,6 +84,13 @@ export function AlertActions({ alert }: { alert: TrackedAlert }) {
           onClick={() => submitAction('resolve', 'Resolve', true)}
         >
           False alarm
+        </Button>
+        <Button
+          icon={MessageSquare}
+          disabled={isPending || !note.trim()}
+          onClick={() => submitAction('annotate', 'Add a note to')}
+        >
+          Add note
         </Button>
         <Button icon={Undo2} disabled={isPending || isOpen} onClick={() => submitAction('reopen')}>
           Reopen

@@ -1,11 +1,11 @@
 import { formatIdentifier, formatQuantity } from '../lib/format';
-import { Age } from '../ui/indicators';
+import { Age, Badge } from '../ui/indicators';
 import type { TrackedAlert } from './alert-set';
 import { describeAlertSource } from './alert-text';
 import { PRIORITY_SEVERITIES } from './AlertBadges';
 import { isAlertListComplete } from './feed';
 import { openAlerts, outrankedNewAlert, recentAlerts } from './store';
-import { changeFilter, DEFAULT_FILTER, revealAlert, stateCounts } from './view-state';
+import { appendedCount, changeFilter, DEFAULT_FILTER, revealAlert, stateCounts } from './view-state';
 
 /**
  * Names the most urgent open alert and any newer one, wherever their rows are. Its height is fixed, so that the rows
@@ -24,6 +24,11 @@ export function NewestAlertBar() {
         'Open alerts are unknown'
       )}
       {outrankedNewAlert.value && <AlertButton label="New" alert={outrankedNewAlert.value} />}
+      {appendedCount.value > 0 && (
+        <Badge severity="warning" title="They are sorted in when the pointer leaves the list">
+          {formatQuantity(appendedCount.value, 'new row')} at the end
+        </Badge>
+      )}
       {hiddenCount > 0 && (
         <button class="badge" data-severity="warning" onClick={() => changeFilter(DEFAULT_FILTER)}>
           Filters hide {formatQuantity(hiddenCount, 'open alert')}: clear

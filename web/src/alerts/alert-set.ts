@@ -44,8 +44,9 @@ function applyUpdates(alert: TrackedAlert, updates: AlertUpdate[]): TrackedAlert
   return { ...alert, false_alarm, updates: merged, state: merged.at(-1)?.state ?? alert.state };
 }
 
-/** Returns the update that gave alert its state. Later ones with that state only add notes. */
+/** Returns the update that gave alert its state, unless it is still new. Later ones with that state only add notes. */
 export function findStateUpdate({ updates }: TrackedAlert, last = updates.at(-1)): AlertUpdate | undefined {
+  if (last?.state === 'open' && last.reopen_count === 0) return undefined;
   return updates.find(({ state, reopen_count }) => state === last?.state && reopen_count === last.reopen_count);
 }
 

@@ -10,11 +10,10 @@ export const MAX_ALERT_COUNT = 10_000;
 /** A burst of events causes one sort and one render in each such interval. */
 const PUBLISH_INTERVAL_MS = 100;
 
+const LATE_IDS_KEY = 'faircam.late-alerts';
 const RECENT_DURATION_MS = 20 * SECOND;
 /** An action is sent once for each of these timeouts, until a reply arrives. */
 const ACTION_TIMEOUTS_MS = [3 * SECOND, 6 * SECOND, 12 * SECOND];
-
-const ACTION_STATES = { acknowledge: 'acknowledged', resolve: 'resolved', reopen: 'open' };
 
 /** The idempotency keys of the actions that have no reply, so that the operator's own retry is no second action. */
 const unconfirmedKeys = new Map<string, string>();
@@ -24,6 +23,16 @@ let publishTime = -Infinity;
 /** The sites that the user may see. An empty list means all sites. */
 let grantedSites: string[] = [];
 const isGranted = ({ site }: Alert) => grantedSites.length === 0 || grantedSites.includes(site);
+
+/** Only this tab knows which alerts reached it late. */
+const lateIdsBeforeReload = new Set(JSON.parse(sessionStorage.getItem(LATE_IDS_KEY) ?? '[]') as string[]);
+addEventListener('pagehide', () => {
+  const lateIds = alerts.value.flatMap((alert) => (alert.isLate ? [alert.id, ...alert.same_as] : []));
+  sessionStorage.setItem(
+    LATE_IDS_KEY,
+    JSON.stringify([...new Set([...lateIdsBeforeReload, ...lateIds])].slice(-MAX_ALERT_COUNT)),
+  );
+});
 
 /** Every known alert, with the most urgent first. */
 export const alerts = signal<TrackedAlert[]>([]);
@@ -57,7 +66,7 @@ function publishAlerts(): void {
 /** Returns true if the alert is new. It ignores one of a site that the user has lost since the request. */
 export function storeAlert(alert: Alert, wasDeliveredLate = false): boolean {
   schedulePublish();
-  return isGranted(alert) && alertSet.addAlert(alert, wasDeliveredLate);
+  return isGranted(alert) && alertSet.addAlert(alert, wasDeliveredLate || lateIdsBeforeReload.has(alert.id));
 }
 
 /** Returns false if the update's alert is unknown. */
@@ -107,8 +116,11 @@ export async function submitAlertAction(
     }
     storeAlert(updated);
     unconfirmedKeys.delete(description);
-    const isNote = ACTION_STATES[action] === alert.state;
-    if (!isNote && action !== 'reopen' && updated.reopen_count > reopenCount && updated.state === 'open')
+    if (
+      (action === 'acknowledge' || action === 'resolve') &&
+      updated.reopen_count > reopenCount &&
+      updated.state === 'open'
+    )
       throw new Error('The alert was reopened meanwhile, and stays open.');
     return;
   }

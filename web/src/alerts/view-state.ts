@@ -28,6 +28,7 @@ export const alertFilter = computed(() => filterDrafts.getDraft('alerts') ?? DEF
 const selection = signal<Alert | null | undefined>(undefined);
 /** The row index of each alert while the pointer is over the list. */
 const frozenIndexes = signal<Map<string, number> | undefined>(undefined);
+let frozenCount = 0;
 
 /** The alerts that match everything but the state. */
 const matchingAlerts = computed(() => {
@@ -65,8 +66,13 @@ export const listedAlerts = computed(() => {
 
 export const isOrderFrozen = computed(() => frozenIndexes.value !== undefined);
 
+/** The number of rows that have been appended to the frozen order. */
+export const appendedCount = computed(() => (isOrderFrozen.value ? listedAlerts.value.length - frozenCount : 0));
+
 export function freezeOrder(): void {
-  frozenIndexes.value ??= new Map(listedAlerts.value.map(({ id }, index) => [id, index]));
+  if (isOrderFrozen.value) return;
+  frozenCount = listedAlerts.value.length;
+  frozenIndexes.value = new Map(listedAlerts.value.map(({ id }, index) => [id, index]));
 }
 
 export function releaseOrder(): void {

@@ -67,8 +67,10 @@ export const disarmZone = ({ id, etag }: api.Camera, zone: number, durationSecon
 export const armZone = ({ id, etag }: api.Camera, zone: number) =>
   requestJson('DELETE', encodePath`/cameras/${id}/zones/${zone}/disarm`, { headers: requireVersion(etag) });
 
-export const createHolds = (cameras: string[], interval: Interval, reason: string) =>
-  requestJson<api.Page<api.Hold>>('POST', '/case-holds', { body: { cameras, ...encodeInterval(interval), reason } });
+export const createHold = (camera: string, interval: Interval, reason: string) =>
+  requestJson<api.Hold>('POST', encodePath`/cameras/${camera}/holds`, {
+    body: { ...encodeInterval(interval), reason },
+  });
 
 export const releaseHold = (hold: api.Hold) =>
   requestJson('DELETE', encodePath`/cameras/${hold.camera}/holds/${hold.id}`);

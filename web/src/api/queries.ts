@@ -17,18 +17,29 @@ function queryJson<Data>(path: string, parameters?: QueryParameters): Query<Data
   return { key: buildUrl(path, parameters), load: (signal) => requestJson<Data>('GET', path, { parameters, signal }) };
 }
 
-function queryAllPages<Item>(path: string, parameters?: QueryParameters): Query<Item[]> {
+/** At a hub, `partial` leaves out the cells in unreachableCells. */
+function queryMergedPages<Item>(
+  path: string,
+  parameters?: QueryParameters,
+): Query<{ items: Item[]; unreachableCells: string[] }> {
   async function load(signal?: AbortSignal) {
-    const pages: Item[][] = [];
+    const pages: api.Page<Item>[] = [];
     let cursor: string | undefined;
     do {
-      const page = await queryJson<api.Page<Item>>(path, { ...parameters, limit: MAX_PAGE_SIZE, cursor }).load(signal);
-      pages.push(page.items);
-      cursor = page.next_cursor;
+      pages.push(await queryJson<api.Page<Item>>(path, { ...parameters, limit: MAX_PAGE_SIZE, cursor }).load(signal));
+      cursor = pages.at(-1)?.next_cursor;
     } while (cursor);
-    return pages.flat();
+    return {
+      items: pages.flatMap((page) => page.items),
+      unreachableCells: [...new Set(pages.flatMap((page) => page.unreachable_cells ?? []))],
+    };
   }
   return { key: buildUrl(path, parameters), load };
+}
+
+function queryAllPages<Item>(path: string, parameters?: QueryParameters): Query<Item[]> {
+  const { key, load } = queryMergedPages<Item>(path, parameters);
+  return { key, load: async (signal) => (await load(signal)).items };
 }
 
 export const querySession = () => queryJson<api.Session>('/session');
@@ -60,10 +71,10 @@ export const queryRetention = () => queryJson<api.Retention>('/retention');
 export const queryLosses = () => queryAllPages<api.Loss>('/losses', { partial: true });
 export const queryTokens = () => queryAllPages<api.Token>('/tokens');
 
-export const queryAvailability = (interval: Interval) =>
-  queryAllPages<api.Availability>('/reports/availability', encodeInterval(interval));
-export const queryResponseSummary = (interval: Interval) =>
-  queryJson<api.ResponseSummary>('/reports/response-summary', encodeInterval(interval));
+export const queryAvailability = (interval: Interval, site?: string) =>
+  queryMergedPages<api.Availability>('/reports/availability', { ...encodeInterval(interval), site, partial: true });
+export const queryResponseSummary = (interval: Interval, site?: string) =>
+  queryJson<api.ResponseSummary>('/reports/response-summary', { ...encodeInterval(interval), site });
 
 export const queryNewestAlerts = (parameters: QueryParameters) =>
   queryJson<api.Page<api.Alert>>('/alerts', { ...parameters, order: 'desc' });

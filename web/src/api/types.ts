@@ -51,6 +51,7 @@ export const DETECTORS = ['motion', 'inference', 'none', 'synthetic'] as const;
 export interface Page<Item> {
   items: Item[];
   next_cursor?: string;
+  unreachable_cells?: string[];
 }
 
 /** A position in the frame, with x and y in 0..1. */
@@ -60,7 +61,7 @@ export type Zone = Point[];
 export const WEEKDAYS = ['mon', 'tue', 'wed', 'thu', 'fri', 'sat', 'sun'];
 
 export type AlertState = 'open' | 'acknowledged' | 'resolved';
-export type AlertAction = 'acknowledge' | 'resolve' | 'reopen';
+export type AlertAction = 'acknowledge' | 'resolve' | 'reopen' | 'annotate';
 
 /** Base with narrower types for some of its fields. */
 type Narrow<Base, Fields extends Partial<Base>> = Omit<Base, keyof Fields> & Fields;

@@ -1,9 +1,10 @@
 import { LayoutGrid, Minus, Plus } from 'lucide-preact';
 import { useEffect, useMemo, useState } from 'preact/hooks';
+import { PRE_ROLL_MS } from '../alerts/playback-link';
 import type { Camera } from '../api/types';
 import { formatSite } from '../lib/format';
 import { camerasBySite, getCamera, getCameraName, requestSite } from '../state/directory';
-import { buildWallLink } from '../state/router';
+import { buildCameraLink, buildWallLink } from '../state/router';
 import { Button } from '../ui/Button';
 import { SearchBox } from '../ui/fields';
 import { EmptyState, ErrorMessage, StatusLabel } from '../ui/indicators';
@@ -81,9 +82,14 @@ function PickerRow({ camera, shownIds, maxCount, onChange }: CameraPickerProps &
   const { id } = camera;
   const isShown = shownIds.includes(id);
   const health = getCameraHealth(camera);
+  /** A removed camera has no live video, so it opens at the end of its recording. */
+  function showCamera() {
+    if (camera.state !== 'removed' || !camera.state_since) onChange([id]);
+    else location.assign(buildCameraLink([id], Date.parse(camera.state_since) - PRE_ROLL_MS, true));
+  }
   return (
     <div class="list-row row" aria-current={isShown}>
-      <button class="row grow" title={`${id}: ${health.title}`} onClick={() => onChange([id])}>
+      <button class="row grow" title={`${id}: ${health.title}`} onClick={showCamera}>
         <StatusLabel severity={health.severity} title={getCameraName(camera)} />
       </button>
       {isShown ? (

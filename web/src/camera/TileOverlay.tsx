@@ -1,9 +1,10 @@
 import { SkipForward, TriangleAlert, VideoOff } from 'lucide-preact';
 import { queryTimeline } from '../api/queries';
 import { formatDateTime, formatLatency } from '../lib/format';
-import { containsTime, getDuration, MINUTE, SECOND } from '../lib/time';
+import { containsTime, getDuration, HOUR, MINUTE, SECOND } from '../lib/time';
 import { NoLiveVideo, StillNotice } from '../live/LivePicture';
 import type { CameraPlayer } from '../player/camera-player';
+import { getCamera } from '../state/directory';
 import { useQuery } from '../state/polling';
 import { convertGap } from '../timeline/entries';
 import { Button } from '../ui/Button';
@@ -21,16 +22,25 @@ interface OverlayProps {
 /** Covers the picture whenever it is not the one at the playhead, so that a frozen frame never passes for video. */
 export function TileOverlay({ player, ...props }: OverlayProps & { player: CameraPlayer }) {
   const state = player.state.value;
+  const isLive = props.workspace.playhead.isLive.value;
   if (state === 'ready') return null;
   if (state === 'still') return <StillNotice />;
+  const failureMessage = state === 'failed' ? player.failureMessage.value : undefined;
   return (
     <div class="tile-overlay">
-      {(state === 'loading' || state === 'pending') && <EmptyState title="Loading…" />}
-      {state === 'no_video' &&
-        (props.workspace.playhead.isLive.value ? <NoLiveVideo camera={props.id} /> : <GapNotice {...props} />)}
-      {state === 'failed' && (
+      {state === 'loading' || state === 'pending' ? (
+        <EmptyState title="Loading…" />
+      ) : isLive ? (
+        <NoLiveVideo camera={props.id} detail={failureMessage}>
+          {player.liveStream.value === 'main' && getCamera(props.id)?.sub_url && (
+            <Button onClick={() => player.selectLiveStream('sub')}>Show the substream</Button>
+          )}
+        </NoLiveVideo>
+      ) : state === 'no_video' ? (
+        <GapNotice {...props} />
+      ) : (
         <EmptyState icon={TriangleAlert} title="The video cannot be played">
-          {player.failureMessage.value}
+          {failureMessage}
         </EmptyState>
       )}
     </div>
@@ -39,8 +49,10 @@ export function TileOverlay({ player, ...props }: OverlayProps & { player: Camer
 
 function GapNotice({ id, workspace }: OverlayProps) {
   const time = workspace.playhead.time.value + ROUNDING_MS;
-  const start = Math.floor(time / MINUTE) * MINUTE;
-  const { data, error } = useQuery(queryTimeline(id, { start, end: start + MINUTE }), SECOND);
+  // A scan passes several minutes a second.
+  const span = workspace.playhead.isScanning.value ? HOUR : MINUTE;
+  const start = Math.floor(time / span) * span;
+  const { data, error } = useQuery(queryTimeline(id, { start, end: start + span }), SECOND);
   const gap = data?.gaps.map(convertGap).find((candidate) => containsTime(candidate, time));
   if (!gap)
     return (

@@ -25,7 +25,7 @@ import { GoToTimeDialog } from './GoToTimeDialog';
 import { PlaybackLinkDialog } from './PlaybackLinkDialog';
 import type { Workspace } from './workspace';
 
-const SPEEDS = [0.25, 0.5, 1, 2, 4, 8];
+const SPEEDS = [-256, -64, -16, -4, -1, 0.25, 0.5, 1, 2, 4, 8, 16, 64, 256];
 const SKIP_MS = 10 * SECOND;
 
 interface TransportBarProps {
@@ -85,7 +85,7 @@ export function TransportBar({ workspace, camera, cameras }: TransportBarProps) 
         <Select
           label="Speed"
           options={SPEEDS}
-          formatOption={(speed) => `${speed}×`}
+          formatOption={(speed) => `${speed < 0 ? 'Reverse ' : ''}${Math.abs(speed)}×`}
           value={playhead.speed.value}
           onChange={(speed) => (playhead.speed.value = speed)}
         />

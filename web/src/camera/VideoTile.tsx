@@ -56,6 +56,11 @@ export function VideoTile({ id, workspace, isFocused, onFocus, onClose }: VideoT
       <header class="row">
         <CameraTitle id={id} />
         <span class="grow" />
+        {player?.liveStream.value === 'sub' && workspace.playhead.isLive.value && (
+          <Button title="Return to the main stream" isPressed onClick={() => player.selectLiveStream('main')}>
+            Substream
+          </Button>
+        )}
         <Button icon={Maximize} title="Full screen" onClick={toggleFullscreen} />
         <Button icon={X} title="Close" onClick={onClose} />
       </header>

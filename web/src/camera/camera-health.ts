@@ -25,9 +25,13 @@ export async function trackFirstConnection({ id }: Camera): Promise<void> {
   unconfirmedIds.value = unconfirmedIds.value.filter((other) => other !== id);
 }
 
+/** True for a camera of which the user may see only earlier video. */
+export const hasLeftSites = (camera?: Camera) => camera?.cause === 'site_changed';
+
 /** Returns the current state of a camera from the directory, whose own state field may be minutes old. */
 export function getCameraHealth(camera: Camera): { severity: Severity; title: string } {
-  if (camera.state === 'removed') return { severity: 'neutral', title: 'Removed' };
+  if (camera.state === 'removed')
+    return { severity: 'neutral', title: hasLeftSites(camera) ? 'Moved to another site' : 'Removed' };
   if (!isCoverageCurrent.value) return { severity: 'neutral', title: 'Unknown' };
   const problem = cameraProblems.value.get(camera.id);
   if (!problem && camerasWithPendingCredentials.value.has(camera.id))

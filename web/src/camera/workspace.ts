@@ -1,4 +1,4 @@
-import { signal } from '@preact/signals';
+import { computed, signal } from '@preact/signals';
 import { containsTime, hasOverlap, MINUTE, roundOutward, SECOND, type Interval } from '../lib/time';
 import { isLiveSocketAvailable } from '../live/live-socket';
 import { PlayerGroup } from '../player/player-group';
@@ -23,6 +23,11 @@ export class Workspace {
   readonly players = new PlayerGroup(this.playhead);
   readonly viewport = signal(panViewport({ start: 0, end: INITIAL_SPAN_MS }, Infinity, getNow()));
   readonly selection = signal<Interval | undefined>(undefined);
+  /** Only a selection that the operator can see takes effect. */
+  readonly visibleSelection = computed(() => {
+    const selection = this.selection.value;
+    return selection && hasOverlap(selection, this.viewport.value) ? selection : undefined;
+  });
   /** The camera on which the side panel and the buttons act, if it is on the screen. */
   readonly requestedFocus = signal<string | undefined>(undefined);
   private selectionLink?: string;
@@ -43,8 +48,7 @@ export class Workspace {
   jumpTo(time?: number): void {
     this.playhead.seekTo(time ?? Infinity);
     this.viewport.value = revealTime(this.viewport.value, this.playhead.time.value, getNow());
-    if (this.selection.value && !hasOverlap(this.selection.value, this.viewport.value))
-      this.selection.value = undefined;
+    this.selection.value = this.visibleSelection.value;
   }
 
   setSpan(span: number): void {
@@ -79,7 +83,7 @@ export class Workspace {
   getClipInterval(): Interval {
     const time = this.playhead.time.value;
     return roundOutward(
-      this.selection.value ?? {
+      this.visibleSelection.value ?? {
         start: time - DEFAULT_CLIP_RADIUS_MS,
         end: Math.min(time + DEFAULT_CLIP_RADIUS_MS, getNow()),
       },

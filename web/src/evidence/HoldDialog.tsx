@@ -1,5 +1,7 @@
 import { useState } from 'preact/hooks';
-import { createHolds } from '../api/commands';
+import { createHold } from '../api/commands';
+import { describeError } from '../api/http';
+import { getCameraTitle } from '../state/directory';
 import { Dialog, openDialog } from '../ui/Dialog';
 import { TextField } from '../ui/fields';
 import { CameraChoice, describeCameras, MAX_CASE_CAMERA_COUNT } from './CameraChoice';
@@ -14,9 +16,18 @@ export function HoldDialog({ cameras, selectedCameras, interval: initialInterval
   const [interval, changeInterval] = useState(initialInterval);
   const [reason, setReason] = useState('');
   const content = useClipContent(selected, interval);
+  /** Afterwards only the refused cameras are selected, so that another attempt holds nothing twice. */
   async function saveHolds() {
-    const { items } = await createHolds(selected, interval, reason.trim());
-    if (!items.some((hold) => hold.pending)) return;
+    const results = await Promise.allSettled(selected.map((camera) => createHold(camera, interval, reason.trim())));
+    const refused = selected.filter((_, index) => results[index]?.status === 'rejected');
+    const failure = results.find((result) => result.status === 'rejected');
+    if (failure) {
+      setSelected(refused);
+      const summary = `${selected.length - refused.length} of ${selected.length} cameras are held.`;
+      const names = `Not held: ${refused.map(getCameraTitle).join(', ')}.`;
+      throw new Error(`${selected.length > 1 ? `${summary} ${names} ` : ''}${describeError(failure.reason)}`);
+    }
+    if (!results.some((result) => result.status === 'fulfilled' && result.value.pending)) return;
     openDialog(
       <Dialog title="The hold is pending">
         <p>{PENDING_HOLD_TEXT} The Holds screen shows when it is confirmed.</p>

@@ -32,7 +32,7 @@ export function MaskOverlay({ workspace, camera }: MaskProps) {
   return (
     <BoxDrawing
       className="mask-overlay"
-      onDraw={(region) => setMasks(camera, [...masks, { region, ...workspace.selection.value }])}
+      onDraw={(region) => setMasks(camera, [...masks, { region, ...workspace.visibleSelection.value }])}
       renderBoxes={renderBoxes}
     />
   );

@@ -1,4 +1,5 @@
 import { VideoOff } from 'lucide-preact';
+import type { ComponentChildren } from 'preact';
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import { formatIdentifier } from '../lib/format';
 import { Picture } from '../player/picture';
@@ -53,15 +54,24 @@ export function StillNotice() {
   return <strong class="still-notice">Earlier picture: waiting for live video</strong>;
 }
 
-export function NoLiveVideo({ camera, detail }: { camera: string; detail?: string }) {
+interface NoLiveVideoProps {
+  camera: string;
+  detail?: string;
+  /** Remedies for a camera that is recording. */
+  children?: ComponentChildren;
+}
+
+export function NoLiveVideo({ camera, detail, children }: NoLiveVideoProps) {
   const problem = cameraProblems.value.get(camera);
+  const cause = problem?.kind === 'not_recording' || !detail ? problem?.cause : undefined;
   return (
     <EmptyState icon={VideoOff} title="No live video">
-      {isLiveSocketAvailable.value
-        ? problem
-          ? formatIdentifier(problem.cause)
-          : detail
-        : 'The gateway is unreachable, or a proxy does not pass WebSockets.'}
+      {!isLiveSocketAvailable.value
+        ? 'The gateway is unreachable, or a proxy does not pass WebSockets.'
+        : cause
+          ? formatIdentifier(cause)
+          : (detail ?? 'No current frame has arrived. The link to the gateway may be too slow.')}
+      {problem?.kind !== 'not_recording' && children}
     </EmptyState>
   );
 }

@@ -1,10 +1,12 @@
 import { signal } from '@preact/signals';
+import { clamp } from '../lib/math';
 import { SECOND } from '../lib/time';
-import { isLiveSocketAvailable } from '../live/live-socket';
+import { isLiveSocketAvailable, type StreamName } from '../live/live-socket';
 import { LiveVideo } from '../live/live-video';
 import { Clip } from './clip';
+import { Keyframes } from './keyframes';
 import { Picture } from './picture';
-import type { Playhead } from './playhead';
+import { MAX_FULL_RATE_SPEED, type Playhead } from './playhead';
 import { isWaiting, Recording, RETRY_DELAY_MS, type Absence } from './recording';
 
 /** At normal speed. */
@@ -20,9 +22,12 @@ export type PlayerStatus = Absence | { state: 'ready' | 'still' };
 export class CameraPlayer {
   readonly state = signal<PlayerStatus['state']>('loading');
   readonly failureMessage = signal('');
+  readonly liveStream = signal<StreamName>('main');
   readonly picture: Picture;
   readonly recording: Recording;
   private liveVideo?: LiveVideo;
+  /** Is set while the playhead is scanning. */
+  private keyframes?: Keyframes;
   /** The frame that was decoded last. */
   private decoded?: { clip: Clip; index: number };
   private nextDecodeTime = 0;
@@ -38,16 +43,23 @@ export class CameraPlayer {
 
   /** Returns true while the video at time is on its way, so that the playhead must not pass it. */
   isBuffering(time: number): boolean {
-    const clip = this.recording.findClip(time);
+    const clip = (this.keyframes ?? this.recording).findClip(time);
     return !(clip instanceof Clip) && isWaiting(clip);
   }
 
   /** Decodes the frame at time, and returns the function that shows it. */
   async prepareFrame(time: number): Promise<() => void> {
+    if (this.playhead.isScanning.value) {
+      this.keyframes ??= new Keyframes(this.camera);
+    } else {
+      this.keyframes?.close();
+      this.keyframes = undefined;
+    }
     const liveStatus = this.updateLiveVideo();
     if (liveStatus) return () => this.setStatus(liveStatus, time);
-    this.recording.loadAround(time, LOOK_AHEAD_MS * Math.max(this.playhead.speed.value, 1));
-    const clip = this.recording.findClip(time);
+    const source = this.keyframes ?? this.recording;
+    source.loadAround(time, LOOK_AHEAD_MS * clamp(this.playhead.speed.value, 1, MAX_FULL_RATE_SPEED));
+    const clip = source.findClip(time);
     if (!(clip instanceof Clip)) return () => this.setStatus(clip, time);
     const index = clip.findFrameIndex(time);
     const previous = this.decoded;
@@ -70,7 +82,14 @@ export class CameraPlayer {
     }
   }
 
+  selectLiveStream(stream: StreamName): void {
+    this.liveStream.value = stream;
+    this.liveVideo?.close();
+    this.liveVideo = undefined;
+  }
+
   close(): void {
+    this.keyframes?.close();
     this.liveVideo?.close();
     this.recording.close();
     this.decoded?.clip.releaseDecoder();
@@ -83,7 +102,7 @@ export class CameraPlayer {
       this.liveVideo = undefined;
       return undefined;
     }
-    this.liveVideo ??= new LiveVideo(this.picture, this.camera, 'main');
+    this.liveVideo ??= new LiveVideo(this.picture, this.camera, this.liveStream.value);
     if (!isLiveSocketAvailable.value) return undefined;
     this.decoded?.clip.releaseDecoder();
     this.decoded = undefined;

@@ -32,11 +32,12 @@ export class PlayerGroup {
     player.close();
   }
 
-  /** A pause in live view keeps the frame of camera that is on the screen. */
+  /** A pause in live view or between keyframes keeps the frame of camera that is on the screen. */
   pauseOn(camera: string): void {
     const { playhead } = this;
     const player = this.findPlayer(camera);
-    if (playhead.isLive.value && player?.state.value === 'ready') playhead.time.value = player.picture.time;
+    if ((playhead.isLive.value || playhead.isScanning.value) && player?.state.value === 'ready')
+      playhead.time.value = player.picture.time;
     playhead.setPaused(true);
   }
 

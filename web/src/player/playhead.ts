@@ -1,8 +1,11 @@
-import { signal } from '@preact/signals';
+import { computed, signal } from '@preact/signals';
 import { SECOND } from '../lib/time';
 
 /** Fast playback switches to live at this distance from the present. */
 const CATCH_UP_DISTANCE_MS = 8 * SECOND;
+
+/** Faster playback, and reverse playback, show only keyframes. */
+export const MAX_FULL_RATE_SPEED = 8;
 
 /** The capture time that all cameras on the screen show. It does not depend on any one video. */
 export class Playhead {
@@ -10,6 +13,10 @@ export class Playhead {
   readonly isLive = signal(true);
   readonly isPaused = signal(false);
   readonly speed = signal(1);
+  /** True while the pictures are the keyframes at or before time. */
+  readonly isScanning = computed(
+    () => !this.isPaused.value && (this.speed.value < 0 || this.speed.value > MAX_FULL_RATE_SPEED),
+  );
 
   /** getLiveTime returns the capture time that live view shows now. */
   constructor(private readonly getLiveTime: () => number) {

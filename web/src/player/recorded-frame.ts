@@ -1,13 +1,11 @@
-import { buildUrl, encodePath, fetchResponse } from '../api/http';
-import { Clip } from './clip';
+import { buildUrl, encodePath } from '../api/http';
+import { fetchClip } from './keyframes';
 
 const MAX_IMAGE_WIDTH = 960;
 
 /** Decodes the recorded frame of an alert at the given capture time in the browser, and returns it as a JPEG. */
 export async function decodeRecordedFrame(alertId: string, time: number, signal: AbortSignal): Promise<Blob> {
-  const response = await fetchResponse(buildUrl(encodePath`/alerts/${alertId}/frame.mp4`), { signal });
-  const start = Date.parse(response.headers.get('Faircam-Start-Time') ?? '');
-  const clip = await Clip.parseFile(await response.arrayBuffer(), { start });
+  const clip = await fetchClip(buildUrl(encodePath`/alerts/${alertId}/frame.mp4`), signal);
   if (clip.end <= time) throw new Error('The frame is not recorded.');
   const sample = await clip.decodeFrame(clip.findFrameIndex(time)).finally(() => clip.releaseDecoder());
   const scale = Math.min(1, MAX_IMAGE_WIDTH / sample.displayWidth);

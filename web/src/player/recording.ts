@@ -18,7 +18,7 @@ const SINGLE_SITE_PLAYLIST_EXTENTS = [REDUCED_PLAYLIST_EXTENT, { before: 0, afte
 const ABSENCE_CHECK_MS = 10 * SECOND;
 const PLAYLIST_RELOAD_INTERVAL_MS = 500;
 export const RETRY_DELAY_MS = 2 * SECOND;
-const LOAD_TIMEOUT_MS = 15 * SECOND;
+export const LOAD_TIMEOUT_MS = 15 * SECOND;
 /** Bounds the difference between a frame's decode time, which playlists have, and its presentation time. */
 const MAX_REORDER_MS = 500;
 
@@ -44,7 +44,7 @@ interface Download {
 
 const getWindow = (time: number, { before, after } = PLAYLIST_EXTENT) => ({ start: time - before, end: time + after });
 
-const convertError = (error: unknown): Absence =>
+export const convertError = (error: unknown): Absence =>
   hasStatus(error, 404, 410) ? { state: 'no_video' } : { state: 'failed', message: describeError(error) };
 
 /** Returns true if a part of interval is in none of segments, which do not overlap. */

@@ -2,6 +2,7 @@ import { Download } from 'lucide-preact';
 import { useState } from 'preact/hooks';
 import { queryAvailability } from '../api/queries';
 import type { Availability } from '../api/types';
+import { saveFile } from '../evidence/download';
 import { formatDuration, formatIdentifier, formatInputTime, formatSite } from '../lib/format';
 import { HOUR, SECOND, type Interval } from '../lib/time';
 import { getCameraTitle } from '../state/directory';
@@ -30,13 +31,14 @@ const getMissingFraction = (row: Availability) => 1 - computeAvailability(row) |
 
 function downloadCsv(text: string, name: string): void {
   const href = URL.createObjectURL(new Blob(['\ufeff', text], { type: 'text/csv' }));
-  Object.assign(document.createElement('a'), { href, download: name }).click();
+  saveFile(href, name);
   URL.revokeObjectURL(href);
 }
 
-export function AvailabilityReport({ month }: { month: Interval }) {
+export function AvailabilityReport({ month, site }: { month: Interval; site?: string }) {
   const [grouping, setGrouping] = useState<'sites' | 'cameras'>('sites');
-  const { data, error } = useQuery(queryAvailability(month), HOUR);
+  const { data: report, error } = useQuery(queryAvailability(month, site), HOUR);
+  const [data, unreachableCells] = [report?.items, report?.unreachableCells.join(', ')];
   const hasCameras = grouping === 'cameras';
   const rows = (data && !hasCameras ? sumBySite(data) : data)?.toSorted(
     (first, second) => getMissingFraction(second) - getMissingFraction(first),
@@ -86,7 +88,7 @@ export function AvailabilityReport({ month }: { month: Interval }) {
           .join(', '),
     },
   ];
-  const fileName = `availability-${formatInputTime(month.start).slice(0, 7)}-${grouping}.csv`;
+  const fileName = `availability-${formatInputTime(month.start).slice(0, 7)}-${grouping}${unreachableCells ? '-incomplete' : ''}.csv`;
   return (
     <Panel
       title="Availability"
@@ -108,7 +110,9 @@ export function AvailabilityReport({ month }: { month: Interval }) {
         </>
       }
     >
-      <ErrorMessage error={error} />
+      <ErrorMessage
+        error={error ?? (unreachableCells && `These stations do not answer, and are missing: ${unreachableCells}.`)}
+      />
       <Table
         columns={columns.slice(hasCameras ? 0 : 1)}
         items={rows}

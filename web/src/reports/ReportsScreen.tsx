@@ -1,7 +1,8 @@
 import './reports.css';
 import { useState } from 'preact/hooks';
 import { getNow } from '../state/clock';
-import { SegmentedControl, Select } from '../ui/fields';
+import { siteNames } from '../state/directory';
+import { FilterSelect, SegmentedControl, Select } from '../ui/fields';
 import { getMonth } from './availability';
 import { AvailabilityReport } from './AvailabilityReport';
 import { ResponseReport } from './ResponseReport';
@@ -14,6 +15,7 @@ const monthFormat = new Intl.DateTimeFormat('en', { month: 'long', year: 'numeri
 export function ReportsScreen() {
   const [name, setName] = useState<keyof typeof REPORTS>('availability');
   const [monthAge, setMonthAge] = useState(0);
+  const [site, setSite] = useState<string>();
   const month = getMonth(getNow(), monthAge);
   const Report = REPORTS[name];
   return (
@@ -27,9 +29,17 @@ export function ReportsScreen() {
           onChange={setMonthAge}
           formatOption={(age) => monthFormat.format(getMonth(getNow(), age).start)}
         />
+        <FilterSelect
+          label="Site"
+          allLabel="All sites"
+          options={siteNames.value.filter(Boolean)}
+          formatOption={String}
+          value={site}
+          onChange={setSite}
+        />
       </div>
       {/* The key discards the previous month's rows, which would be shown and exported under this one's name. */}
-      <Report key={month.start} month={month} />
+      <Report key={`${month.start} ${site ?? ''}`} month={month} site={site} />
     </main>
   );
 }

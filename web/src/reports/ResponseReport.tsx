@@ -26,8 +26,8 @@ const RESPONSES = [
   makeColumn('Longest', (group) => formatSeconds(group.max_seconds)),
 ];
 
-export function ResponseReport({ month }: { month: Interval }) {
-  const { data, error } = useQuery(queryResponseSummary(month), HOUR);
+export function ResponseReport({ month, site }: { month: Interval; site?: string }) {
+  const { data, error } = useQuery(queryResponseSummary(month, site), HOUR);
   const renderTable = (
     groups: ResponseGroup[] | undefined,
     title: string,

@@ -2,7 +2,7 @@ import './timeline.css';
 import type { Workspace } from '../camera/workspace';
 import { formatDateTime, formatDay } from '../lib/format';
 import { toPercent } from '../lib/math';
-import { containsTime, getDuration, getFraction, hasOverlap, SECOND, type Interval } from '../lib/time';
+import { containsTime, getDuration, getFraction, SECOND, type Interval } from '../lib/time';
 import { Thumbnail } from '../search/Thumbnail';
 import { currentTime } from '../state/clock';
 import { getCamera, getCameraName } from '../state/directory';
@@ -24,7 +24,7 @@ export function Timeline({ workspace, tracks }: { workspace: Workspace; tracks: 
   const { ref, width } = useElementSize();
   const { hover, handlers } = useGestures(workspace);
   const viewport = workspace.viewport.value;
-  const selection = workspace.selection.value;
+  const selection = workspace.visibleSelection.value;
   return (
     <div class="timeline">
       <div class="timeline-labels">
@@ -44,9 +44,7 @@ export function Timeline({ workspace, tracks }: { workspace: Workspace; tracks: 
         {tracks.map((track) => (
           <TimelineTrack key={track.camera} track={track} viewport={viewport} widthPx={width} now={currentTime.value} />
         ))}
-        {selection && hasOverlap(selection, viewport) && (
-          <div class="timeline-selection" style={positionInterval(selection, viewport)} />
-        )}
+        {selection && <div class="timeline-selection" style={positionInterval(selection, viewport)} />}
         <PlayheadMarker workspace={workspace} />
         {hover && <HoverTooltip hover={hover} tracks={tracks} viewport={viewport} widthPx={width} />}
       </div>

@@ -4,12 +4,11 @@ import { formatDuration, formatTime } from '../lib/format';
 import { DAY, getDuration, HOUR, MINUTE } from '../lib/time';
 import { Button } from '../ui/Button';
 import { SegmentedControl } from '../ui/fields';
-import { MAX_SPAN_MS } from './viewport';
 
-const SPAN_PRESETS = [MINUTE, 5 * MINUTE, HOUR, 6 * HOUR, DAY, MAX_SPAN_MS];
+const SPAN_PRESETS = [MINUTE, 5 * MINUTE, HOUR, 6 * HOUR, DAY, 14 * DAY, 90 * DAY];
 
 export function TimelineFooter({ workspace }: { workspace: Workspace }) {
-  const selection = workspace.selection.value;
+  const selection = workspace.visibleSelection.value;
   return (
     <footer class="row timeline-footer">
       <span class="timeline-legend">

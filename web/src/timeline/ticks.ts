@@ -2,6 +2,7 @@ import { formatDay, formatTime } from '../lib/format';
 import { DAY, getDuration, getZoneOffset, HOUR, MINUTE, SECOND, type Interval } from '../lib/time';
 
 const MIN_TICK_SPACING_PX = 80;
+const WEEK = 7 * DAY;
 const STEPS = [
   ...[1, 2, 5, 10, 15, 30].flatMap((count) => [count * SECOND, count * MINUTE]),
   ...[1, 2, 3, 6, 12, 24, 48].map((count) => count * HOUR),
@@ -14,8 +15,9 @@ export interface Tick {
 
 /** Returns the ticks of a time axis that is widthPx wide. They fall on round local times, and midnight shows the date. */
 export function computeTicks(interval: Interval, widthPx: number): Tick[] {
+  if (widthPx <= 0) return [];
   const minimumStep = (getDuration(interval) * MIN_TICK_SPACING_PX) / widthPx;
-  const step = STEPS.find((candidate) => candidate >= minimumStep) ?? 7 * DAY;
+  const step = STEPS.find((candidate) => candidate >= minimumStep) ?? Math.ceil(minimumStep / WEEK) * WEEK;
   const firstLocalTime = Math.ceil((interval.start + getZoneOffset(interval.start)) / step) * step;
   const times = new Set<number>();
   for (let localTime = firstLocalTime; ; localTime += step) {

@@ -3,7 +3,7 @@ import { clamp, toPercent } from '../lib/math';
 import { containsTime, DAY, getDuration, getFraction, HOUR, SECOND, type Interval } from '../lib/time';
 
 export const MIN_SPAN_MS = 20 * SECOND;
-export const MAX_SPAN_MS = 14 * DAY;
+export const MAX_SPAN_MS = 400 * DAY;
 
 const getMargin = (span: number) => Math.min(span * 0.05, 2 * HOUR);
 

@@ -1,5 +1,7 @@
 import { useState } from 'preact/hooks';
 import { armZone, disarmZone } from '../api/commands';
+import { hasStatus } from '../api/http';
+import { queryCamera } from '../api/queries';
 import type { Camera } from '../api/types';
 import { formatDuration, formatTime, formatTimeZone, formatZone } from '../lib/format';
 import { HOUR, MINUTE, SECOND } from '../lib/time';
@@ -64,13 +66,30 @@ export function ZoneArming({ camera, zone }: ZoneProps) {
   );
 }
 
+/** Repeats a refused request if the camera has changed in anything but the zone, which may have another index now. */
+async function disarmSameZone({ camera, zone }: ZoneProps, durationSeconds: number): Promise<void> {
+  try {
+    await disarmZone(camera, zone, durationSeconds);
+  } catch (error) {
+    if (!hasStatus(error, 412)) throw error;
+    const current = await queryCamera(camera.id).load();
+    const encodeZone = ({ zones, zone_settings }: Camera, index: number) =>
+      JSON.stringify([zones[index], zone_settings?.[index]?.name]);
+    const index = [zone, ...current.zones.keys()].find(
+      (other) => encodeZone(current, other) === encodeZone(camera, zone),
+    );
+    if (index === undefined || (camera.zones.length === 0 && current.zones.length > 0)) throw error;
+    await disarmZone(current, index, durationSeconds);
+  }
+}
+
 function DisarmDialog({ camera, zone }: ZoneProps) {
   const [duration, setDuration] = useState(15 * MINUTE);
   return (
     <Dialog
       title={`Disarm ${describeZone({ camera, zone })}?`}
       submitLabel={`Disarm for ${formatDuration(duration)}`}
-      onSubmit={() => disarmZone(camera, zone, duration / SECOND)}
+      onSubmit={() => disarmSameZone({ camera, zone }, duration / SECOND)}
       isDestructive
     >
       <p>The zone raises no alerts for this time, and then arms itself. Recording continues.</p>

@@ -82,6 +82,27 @@ func (l *Library) WriteObservedMP4(ctx context.Context, output io.Writer, camera
 	return content, cmp.Or(writer.Close(), err)
 }
 
+// WriteKeyframe writes a file with only the frame at the result of FindStart, whose time it returns. Without that
+// frame it returns mp4mux.ErrNoFrames.
+func (l *Library) WriteKeyframe(ctx context.Context, output io.Writer, camera string, interval clock.Interval,
+	earliest clock.Time) (start clock.Time, err error) {
+	if interval.Start >= interval.End {
+		return 0, mp4mux.ErrNoFrames
+	}
+	if start, err = l.FindStart(ctx, camera, interval.Start, earliest); err != nil {
+		return 0, err
+	}
+	writer := mp4mux.NewMP4Writer(output)
+	defer writer.Release()
+	err = l.ReadChunks(ctx, camera, clock.Interval{Start: start, End: start + 1}, func(chunk Chunk) error {
+		return writer.WriteFrame(chunk.Frames[0])
+	})
+	if err != nil {
+		return 0, err
+	}
+	return start, writer.Close()
+}
+
 // FindParameters returns the parameter sets of the first segment in interval.
 func (l *Library) FindParameters(ctx context.Context, camera string, interval clock.Interval) (*media.Parameters,
 	error) {
