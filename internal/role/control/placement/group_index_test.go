@@ -12,12 +12,12 @@ func TestGroupIndexListsWhatANewOneDoes(t *testing.T) {
 	for index := range c.cameras {
 		if index%100 == 50 { // The largest group loses its encoder.
 			c.nodes = maps.Clone(c.nodes)
-			failed := c.nodes[c.load.listGroups(c.topology, 0, 1)[0].encoder]
+			failed := c.nodes[c.load.listGroups(c.topology, 0, 1, nil)[0].encoder]
 			failed.DownSince = 1
 			c.nodes[failed.Name] = failed
 			c.topology = NewTopology(c.nodes)
 		}
 		c.openEpoch(index)
-		require.Equal(t, c.load.Clone().listGroups(c.topology, 0, 20), c.load.listGroups(c.topology, 0, 20))
+		require.Equal(t, c.load.Clone().listGroups(c.topology, 0, 20, nil), c.load.listGroups(c.topology, 0, 20, nil))
 	}
 }

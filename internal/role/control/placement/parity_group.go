@@ -79,14 +79,14 @@ func (l *Load) computeGroupCount(topology *Topology, ownRetention, clusterRetent
 	return min(plan.count, len(topology.writableNodes))
 }
 
-// listGroups returns up to count usable groups of a retention, the largest first.
-func (l *Load) listGroups(topology *Topology, ownRetention time.Duration, count int) (groups []groupKey) {
+// listGroups returns up to count usable groups of a retention that have no row on a failing node, the largest first.
+func (l *Load) listGroups(topology *Topology, ownRetention time.Duration, count int, failing map[string]bool) (groups []groupKey) {
 	if l.groupIndex == nil || l.groupIndex.topology != topology {
 		l.groupIndex = newGroupIndex(topology, l.groupBytes)
 	}
 	groups = make([]groupKey, 0, count+1)
 	for _, group := range l.groupIndex.listUsable() {
-		if group.bytes != 0 && group.ownRetention == ownRetention && len(groups) < count {
+		if group.bytes != 0 && group.ownRetention == ownRetention && len(groups) < count && !failing[group.encoder] && !failing[group.partner] {
 			groups = append(groups, group.groupKey)
 		}
 	}
@@ -167,9 +167,7 @@ func (l *Load) ChooseCodedNodeset(request CodedRequest) ([]string, *cluster.Pari
 func (l *Load) listCandidateGroups(request CodedRequest, members []Member) []groupKey {
 	ownRetention := request.Camera.Spec.Retention
 	count := l.computeGroupCount(request.Topology, ownRetention, request.ClusterRetention)
-	groups := slices.DeleteFunc(l.listGroups(request.Topology, ownRetention, count), func(key groupKey) bool {
-		return request.Failing[key.encoder] || request.Failing[key.partner]
-	})
+	groups := l.listGroups(request.Topology, ownRetention, count, request.Failing)
 	isMember := make(map[string]bool, len(members))
 	for _, member := range members {
 		isMember[member.Node.Name] = true
@@ -295,7 +293,7 @@ func (l *Load) GetGroupImbalance(topology *Topology, clusterRetention time.Durat
 	}
 	for ownRetention, total := range totalBytes {
 		count := l.computeGroupCount(topology, ownRetention, clusterRetention)
-		groups, meanBytes := l.listGroups(topology, ownRetention, count), total/float64(count)
+		groups, meanBytes := l.listGroups(topology, ownRetention, count, nil), total/float64(count)
 		isUneven := len(groups) < count || float64(l.groupBytes[groups[count-1]]) < minGroupShare*meanBytes
 		for _, key := range groups {
 			if imbalance.excessBytes[key] = float64(l.groupBytes[key]) - meanBytes; !isUneven {

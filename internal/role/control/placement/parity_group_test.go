@@ -183,6 +183,31 @@ func TestGroupsConvergeAfterMachinesFailAndCamerasLeave(t *testing.T) {
 	require.Less(t, factor, 1.3)
 }
 
+// A group of one camera cannot be coded.
+func TestTakeoversShareTheGroupsThatReplaceFailingOnes(t *testing.T) {
+	c, failing := newCodedCluster(48, 12, 2000, true), map[string]bool{}
+	for name, node := range c.nodes {
+		failing[name] = node.Domain == c.nodes[c.cameras[0].Epochs[0].Parity.Encoder].Domain
+	}
+	groupCount, movedCount := len(c.load.groupBytes), 0
+	for index, camera := range c.cameras {
+		if failing[camera.Owner] {
+			next := *camera
+			for next.Owner = fmt.Sprint("capture-", movedCount%48); failing[next.Owner]; next.Owner = fmt.Sprint("capture-", movedCount%48) {
+				movedCount++
+			}
+			nodeset, group := c.load.ChooseCodedNodeset(CodedRequest{
+				Topology: c.topology, Camera: camera, Writer: next.Owner, Failing: failing, ClusterRetention: codedRetention, NodesetSize: MinNodesetSize,
+				Subset: slices.DeleteFunc(c.topology.GetRecordSubset(next.Owner), func(member Member) bool { return failing[member.Node.Name] }),
+			})
+			next.Epochs, movedCount = []cluster.Epoch{{Number: 2, Owner: next.Owner, Nodeset: nodeset, Parity: group}}, movedCount+1
+			c.load.ReplaceCamera(camera, &next)
+			c.cameras[index] = &next
+		}
+	}
+	require.Len(t, c.load.listGroups(c.topology, 0, len(c.load.groupBytes), failing), groupCount)
+}
+
 func TestVideoKeepsTwoCopiesWhereParityIsUnsafeOrSavesNothing(t *testing.T) {
 	for _, shape := range []struct{ machineCount, rackCount int }{{5, 0}, {20, 1}, {20, 2}} {
 		require.Nil(t, newCodedCluster(shape.machineCount, shape.rackCount, 100, false).cameras[0].Epochs[0].Parity, shape)
