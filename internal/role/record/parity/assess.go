@@ -203,7 +203,9 @@ func (p *planner) countIncompleteShards() int {
 }
 
 func (p *planner) isSatisfied(tolerance Tolerance) bool {
-	if len(p.keepHolders(newAssignment(tolerance), nil)) == 0 {
+	if slices.ContainsFunc(p.parts, func(next part) bool { return len(next.holders) == 0 }) {
+		return false
+	} else if len(p.keepHolders(newAssignment(tolerance), nil)) == 0 {
 		return true
 	}
 	transfers, isComplete := p.consolidateShards(tolerance, false)
@@ -319,24 +321,36 @@ func (p *planner) consolidateShards(tolerance Tolerance, needsSpace bool) (trans
 // listCandidates returns the eligible staying nodes by cost. Members come first, and then a hash of the part's epoch breaks
 // ties. So the epochs of a lost machine go to all others, and the nodeset of each gets few new members.
 func (p *planner) listCandidates(moved part, isEligible func(*Node) bool, getCost func(*Node) int64) []*Node {
-	ranks, id := map[*Node]uint64{}, moved.Span.EpochID
+	id := moved.Span.EpochID
 	if moved.IsRow() {
 		id = EpochID{Camera: p.stripe.FirstRowHolders[0] + p.stripe.FirstRowHolders[1], Epoch: uint32(moved.Row)}
 		id.Epoch += RowCount * uint32(p.stripe.WindowEnd/clock.Time(rowPeriod))
 	}
-	candidates := slices.DeleteFunc(slices.Clone(p.survey.Nodes), func(node *Node) bool {
-		hash := fnv.New64a()
-		_, _ = hash.Write(binary.BigEndian.AppendUint32([]byte(node.Name+id.Camera), id.Epoch)) // It never fails.
-		ranks[node] = hash.Sum64() * 0x9e3779b97f4a7c15 >> 1
-		if !slices.Contains(p.survey.Epochs[id].Nodeset, node.Name) && (!moved.IsRow() || p.survey.SpreadsRows || node.Name != moved.firstHolder) {
-			ranks[node] |= 1 << 63
+	type candidate struct {
+		*Node
+		cost int64
+		rank uint64
+	}
+	candidates, members, hash, key := make([]candidate, 0, len(p.survey.Nodes)), p.survey.Epochs[id].Nodeset, fnv.New64a(), []byte(nil)
+	for _, node := range p.survey.Nodes {
+		if !node.isStaying() || !isEligible(node) {
+			continue
 		}
-		return !node.isStaying() || !isEligible(node)
-	})
-	slices.SortFunc(candidates, func(a, b *Node) int {
-		return cmp.Or(cmp.Compare(getCost(a), getCost(b)), cmp.Compare(ranks[a], ranks[b]))
-	})
-	return candidates
+		key = binary.BigEndian.AppendUint32(append(append(key[:0], node.Name...), id.Camera...), id.Epoch)
+		hash.Reset()
+		_, _ = hash.Write(key) // It never fails.
+		next := candidate{node, getCost(node), hash.Sum64() * 0x9e3779b97f4a7c15 >> 1}
+		if !slices.Contains(members, node.Name) && (!moved.IsRow() || p.survey.SpreadsRows || node.Name != moved.firstHolder) {
+			next.rank |= 1 << 63
+		}
+		candidates = append(candidates, next)
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.rank, b.rank)) })
+	nodes := make([]*Node, len(candidates))
+	for index := range candidates {
+		nodes[index] = candidates[index].Node
+	}
+	return nodes
 }
 
 func listTransfers(parts []part) (transfers []Transfer) {

@@ -314,7 +314,13 @@ func (r *Repairer) queryMembers(ctx context.Context, epochsByMember map[string][
 
 func (r *Repairer) queryMember(ctx context.Context, member cluster.Node, epochs []*EpochInventory) error {
 	queries := r.buildQueries(epochs)
-	answers, err := fetchInventories(ctx, r.inventoryClient, member.Address, queries)
+	answers, err := fetchInventories(ctx, queries, func(ctx context.Context, page []inventoryQuery) ([]MemberInventory, error) {
+		// An encoder asks most nodes of the cluster, and this kind of connection takes the least memory and CPU time.
+		if r.Control.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
+			return getInventories.CallAtTicks(ctx, r.inventoryClient, member.Address, page)
+		}
+		return getInventories.Call(ctx, r.inventoryClient, member.Address, page)
+	})
 	if err != nil {
 		return err
 	}
@@ -335,8 +341,8 @@ func (r *Repairer) markAbsent(name string, epochs []*EpochInventory) {
 }
 
 // fetchInventories returns the whole answer to each query, from as many pages as that takes.
-func fetchInventories(ctx context.Context, client *rpc.Client, address string,
-	queries []inventoryQuery) ([]MemberInventory, error) {
+func fetchInventories(ctx context.Context, queries []inventoryQuery,
+	fetchPage func(context.Context, []inventoryQuery) ([]MemberInventory, error)) ([]MemberInventory, error) {
 	answers := make([]MemberInventory, len(queries))
 	pending := make([]int, len(queries)) // indexes of the incomplete answers
 	for index := range pending {
@@ -349,7 +355,7 @@ func fetchInventories(ctx context.Context, client *rpc.Client, address string,
 			page[position].RunLimit = maxPageRuns / len(page)
 		}
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		parts, err := getInventories.Call(callContext, client, address, page)
+		parts, err := fetchPage(callContext, page)
 		cancel()
 		if err != nil {
 			return nil, err

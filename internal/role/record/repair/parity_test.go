@@ -41,6 +41,7 @@ var (
 func runCodedCluster(t *testing.T, names []string, test func(*testing.T, *testCluster)) {
 	runCluster(t, names, func(t *testing.T, c *testCluster) {
 		c.origin, c.settings.Retention = cluster.GetWindowEnd(clock.New().Now(), testWindow), time.Hour
+		c.settings.ClusterVersion = cluster.FormatVersion3
 		for _, camera := range codedCameras {
 			c.putCamera(camera, codedSegmentCount, []string{"data-" + camera, "encoder", "partner", "spare"})
 			c.cameras[camera].Epochs[0].Parity = &cluster.ParityGroup{Encoder: "encoder", Partner: "partner", ColumnCount: 3, Window: testWindow}

@@ -144,9 +144,9 @@ func New(server *rpc.Server, config Config) *Repairer {
 	r.startedAt = r.GetTime()
 	r.lossAnnouncedAt.Store(int64(r.startedAt))
 	extendToKeyframe.Handle(server, rpc.FromRecord, r.serveKeyframeQuery)
-	getInventories.Handle(server, rpc.FromRecord, r.serveInventories)
+	getInventories.HandleAtTicks(server, rpc.FromRecord, r.serveInventories)
 	rebuildRow.Handle(server, rpc.FromRecord, r.serveRowRequest)
-	getRows.Handle(server, rpc.FromRecord, r.serveRows)
+	getRows.HandleAtTicks(server, rpc.FromRecord, r.serveRows)
 	requestRound.Handle(server, rpc.FromRecord, r.serveRoundRequest)
 	copyProtocol.Handle(server, rpc.FromRecord, r.receiveCopies)
 	return r

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -278,7 +279,9 @@ func TestInventoryIsPagedAndIgnoresGapsInTime(t *testing.T) {
 		time.Sleep(time.Second)
 		queries := slices.Repeat([]inventoryQuery{{epochID: epochID{"sparse", 1}}, {epochID: epochID{"lossy", 1}}},
 			maxPageEpochs)
-		answers, err := fetchInventories(t.Context(), c.members["b"].env.Client, holder.env.Config.Advertise, queries)
+		answers, err := fetchInventories(t.Context(), queries, func(ctx context.Context, page []inventoryQuery) ([]MemberInventory, error) {
+			return getInventories.CallAtTicks(ctx, c.members["b"].env.Client, holder.env.Config.Advertise, page)
+		})
 		require.NoError(t, err)
 		for pair := range slices.Chunk(answers, 2) {
 			require.Equal(t, holder.store.GetInventory("sparse", 1), pair[0].Inventory)

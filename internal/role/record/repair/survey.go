@@ -181,7 +181,7 @@ func (r *Repairer) fetchRows(ctx context.Context, node *parity.Node, address str
 	if node.Name == r.Name {
 		rows, err = r.serveRows(ctx, names)
 	} else {
-		rows, err = getRows.Call(ctx, r.inventoryClient, address, names)
+		rows, err = getRows.CallAtTicks(ctx, r.inventoryClient, address, names)
 	}
 	if err != nil {
 		return err
