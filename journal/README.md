@@ -16,6 +16,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [One cluster with 24,000 cameras](run-at-24000-cameras.md)
 - [The second run at 24,000 cameras](second-run-at-24000-cameras.md)
 - [24,000 cameras in 100 cells](run-with-100-cells.md)
+- [The second run with 100 cells](second-run-with-100-cells.md)
 - [The second run at 6,000 cameras](second-run-at-6000-cameras.md)
 - [Runs on separate machines](separate-machines.md)
 - [The third run at 6,000 cameras](third-run-at-6000-cameras.md)
