@@ -27,8 +27,9 @@ const (
 	// decodeTimeout lets a reader try the other row before its own call times out.
 	decodeTimeout     = transport.CallTimeout / 2
 	cachedSourceCount = 4096
-	// laneMemoryBytes bounds what the decodes of one lane have buffered or requested.
-	laneMemoryBytes = 48 << 20
+	// laneMemoryBytes bounds what the decodes of one lane have buffered or requested. It admits three batches of a rebuild,
+	// which read 770 MB/s from busy hard disks (computed). Two would stay below the default rate limit.
+	laneMemoryBytes = 64 << 20
 	// shardWindowBytes bounds what one decode has requested of a shard, unless one segment is larger.
 	shardWindowBytes = ChunkSize
 	// repairHedgeDelay keeps a slow disk from setting the rate of a rebuild.

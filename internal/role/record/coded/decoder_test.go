@@ -80,7 +80,7 @@ func TestAnyNumberOfRebuildsRequestsNoMoreThanTheLanesMemory(t *testing.T) {
 		}
 		time.Sleep(repairHedgeDelay / 2)
 		unhedgedBytes := requestedBytes.Load()
-		require.Positive(t, unhedgedBytes)
+		require.EqualValues(t, 3*(2*(parity.MaxColumnCount-1)+1)*segmentBytes, unhedgedBytes, "three decodes, with two segments of each column and one chunk")
 		time.Sleep(repairHedgeDelay)
 		require.Greater(t, requestedBytes.Load(), unhedgedBytes, "a slow decode reads the other row too")
 		require.Less(t, requestedBytes.Load(), int64(laneMemoryBytes))
