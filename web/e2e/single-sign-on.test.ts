@@ -2,13 +2,13 @@
 import { execFileSync } from 'node:child_process';
 import { once } from 'node:events';
 import { writeFileSync } from 'node:fs';
-import type { Server } from 'node:http';
+import type { Server, IncomingMessage } from 'node:http';
 import { join } from 'node:path';
 import Provider from 'oidc-provider';
 import type { Page } from 'playwright-core';
-import { afterAll, beforeAll, expect, test, vi } from 'vitest';
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
 import { getButton, openPage, openScreen, signInWithPassword, submitDialog } from './browser';
-import { EXECUTABLE, findFreeAddress, TestCluster } from './cluster';
+import { EXECUTABLE, findFreeAddress, PASSWORD, TestCluster } from './cluster';
 
 const CLIENT = { client_id: 'console', client_secret: 'a secret: 100%' };
 const GROUPS: Record<string, string[]> = { mei: ['harbor-staff', 'canteen'], guest: ['canteen'], ayu: ['auditors'] };
@@ -109,4 +109,16 @@ test('a redirect that the tab did not ask for signs nobody in', async () => {
   const page = await openPage(`${url}/?code=stolen&state=foreign`);
   await page.getByText('This tab did not start that sign-in').waitFor();
   expect(page.url()).not.toContain('stolen');
+});
+
+test('a provider that fails during a sign-in is named, and a password works on the same page', async () => {
+  const dropRedemption = (request: IncomingMessage) => request.url === '/token' && request.socket.destroy();
+  server.prependListener('request', dropRedemption);
+  onTestFinished(() => void server.off('request', dropRedemption));
+  const page = await signInAtProvider('mei');
+  await page.getByText('The identity provider is unavailable: sign in with a password').waitFor();
+  await page.getByLabel('Username').fill('local');
+  await page.getByLabel('Password').fill(PASSWORD);
+  await getButton(page, 'Sign in').click();
+  await page.getByRole('banner').getByRole('button', { name: 'local' }).waitFor();
 });

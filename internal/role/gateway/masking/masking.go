@@ -112,7 +112,7 @@ func (e *Encoder) buildArguments(inputOrigin clock.Time) []string {
 	return strings.Fields(fmt.Sprintf(
 		"-nostdin -loglevel error -max_error_rate 1 -filter_threads 1 -protocol_whitelist pipe -threads 1 -max_pixels 40000000 "+
 			"-flags2 +showall -copyts -itsoffset %.6f -f mp4 -i pipe:0 -vf %s -fps_mode passthrough -enc_time_base 1:90000 "+
-			"-c:v libx264 -threads 1 -preset superfast -crf 20 -bf 0 -g 50 -a53cc 0 -map_metadata -1 -video_track_timescale 90000 "+
+			"-c:v libx264 -threads 1 -preset veryfast -crf 20 -bf 0 -g 50 -a53cc 0 -map_metadata -1 -video_track_timescale 90000 "+
 			"-avoid_negative_ts disabled -movflags frag_keyframe+empty_moov+default_base_moof+frag_discont -f mp4 pipe:1",
 		inputOrigin.Sub(e.origin).Seconds(), strings.Join(filters, ",")))
 }
