@@ -149,6 +149,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [The cost of each API route](gateway-routes.md)
 - [Listing a camera with many gaps, and gaps in a hold](listing-pages.md)
 - [Live view](live-view.md)
+- [Masked export](masked-export.md)
 - [MP4 export](mp4-export.md)
 - [Playback bugs that stay open](open-event-and-playback-bugs.md)
 - [Revoking join tokens and certificates](revocation.md)

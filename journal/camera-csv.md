@@ -17,3 +17,8 @@ refused with a message, and 5 kept text as typed. One of those 5 was a real faul
 `Central` makes a second site, whose cameras an operator of the first cannot see. It is now an error.
 
 6,000 cameras took 5.7, 6.1 and 5.0 s, check and commit together, at a load average above 130 on 32 cores.
+
+## Import in the console
+
+`cameracsv.Table.Import` needs four calls of a cluster. The command gives it the API client, and `POST /camera-imports` the gateway's own handlers. Sending the command's file to that
+route instead would have ended `--probe`, which takes minutes. At a hub, the import listed every cell's cameras, so one unreachable cell stopped all imports. Now only that cell's rows fail.

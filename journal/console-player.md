@@ -68,3 +68,14 @@ cheaper too, so the gain of that change alone is not known. A current picture at
 The H.265 playback test got 100 of 125 frames through HLS. The first guess was ffmpeg's HLS demuxer. The segments
 themselves lacked the first GOP: MediaMTX starts a session with a keyframe from before the camera's admission, and the
 media segment was clipped to the admission.
+
+## Reverse and fast play
+
+Above 8 times, four cameras would need over 128 Mbit/s and as much decoding, and in reverse each GOP would be decoded from its start for every frame. The player
+therefore asks for the keyframe at the playhead, at most 10 times a second, so the cost is the same at every speed. The index's thumbnails would have been cheaper, but are 160 pixels wide, 5 s apart,
+and missing where nothing was analyzed. A pause moves the playhead to the picture on the screen.
+
+## Frame steps in tests
+
+Steps were compared with the camera's frame duration, within a quarter or a half. The recorder estimates capture times from arrivals, so on a busy host that measured the host. They are now compared with
+the stored times within 2 ms, and a missing frame shows in the number of frames between keyframes.
