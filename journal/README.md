@@ -74,6 +74,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Huge pages for the heap](huge-pages.md)
 - [Readers on hard disks](noisy-readers.md)
 - [Parity in the product](parity-integration.md)
+- [Parity on separate machines](parity-on-separate-machines.md)
 - [Parity in place of the second copy](parity.md)
 - [Placement](placement.md)
 - [Which unencrypted segments a reader trusts](plaintext-segments.md)
