@@ -36,6 +36,15 @@ const (
 	SelectCamerasMethod rpc.Method[SelectRequest, rpc.Empty]           = "eventlog.v1/SelectCameras"
 )
 
+// SelectedStream is a TransientStream that starts with a selection. It needs cluster.FormatVersion3.
+const SelectedStream rpc.Stream[SelectedRequest, []cluster.Event] = "eventlog.v1/FollowSelected"
+
+// SelectedRequest opens a SelectedStream.
+type SelectedRequest struct {
+	Type      cluster.EventType `cbor:"Type"`
+	Selection SelectRequest     `cbor:"Selection"`
+}
+
 // TransientRelayStream is a publisher's TransientStream, forwarded by another gateway or by a record node.
 const TransientRelayStream rpc.Stream[TransientRelayRequest, []cluster.Event] = "eventlog.v1/RelayTransient"
 
@@ -74,12 +83,19 @@ type StreamBatch struct {
 	IsFinal bool `cbor:"IsFinal,omitempty"`
 }
 
-// ReceiveStream receives until the stream fails, handle fails, or timeout passes without an item. Each
-// stream has its own connection, so that alerts never queue behind segment events.
+// ReceiveStream is ReceiveSharedStream on a new connection, so that alerts never queue behind segment events, and no
+// earlier failure delays it.
 func ReceiveStream[Request, Item any](ctx context.Context, client *rpc.Client, stream rpc.Stream[Request, Item],
 	address string, request Request, timeout time.Duration, handle func(Item) error) error {
 	client = client.Clone()
 	defer client.Close()
+	return ReceiveSharedStream(ctx, client, stream, address, request, timeout, handle)
+}
+
+// ReceiveSharedStream receives on the connection of client until the stream fails, handle fails, or timeout passes
+// without an item.
+func ReceiveSharedStream[Request, Item any](ctx context.Context, client *rpc.Client, stream rpc.Stream[Request, Item],
+	address string, request Request, timeout time.Duration, handle func(Item) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(timeout, cancel)

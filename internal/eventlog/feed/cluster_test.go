@@ -18,7 +18,13 @@ type testCluster struct {
 }
 
 func newTestCluster(t testing.TB, storeCount int) *testCluster {
-	return &testCluster{eventlogtest.NewCluster(t, storeCount), t}
+	c := &testCluster{eventlogtest.NewCluster(t, storeCount), t}
+	c.setClusterVersion(cluster.FormatVersion)
+	return c
+}
+
+func (c *testCluster) setClusterVersion(version int) {
+	c.Update(func(state *eventlogtest.State) { state.Settings.ClusterVersion = version })
 }
 
 func (c *testCluster) startFeed(name string) *Feed {

@@ -39,16 +39,20 @@ func (f *Feed) updateSelection() {
 	}
 }
 
-// sendSelections keeps the selection of one transient stream current until ctx ends. A stream starts
-// with all cameras. Without a selection, the cluster's work would grow with cameras times gateways.
-func (f *Feed) sendSelections(ctx context.Context, address, streamID string) {
+func (f *Feed) getSelection() cameraSelection {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.selection
+}
+
+// sendSelections keeps the selection of one transient stream, which started with initial, current until ctx ends.
+// Without a selection, the cluster's work would grow with cameras times gateways.
+func (f *Feed) sendSelections(ctx context.Context, address string, initial eventlog.SelectRequest) {
 	for ctx.Err() == nil {
-		f.mutex.Lock()
-		selection := f.selection
-		f.mutex.Unlock()
-		if selection.version > 0 &&
+		selection := f.getSelection()
+		if selection.version > initial.Version &&
 			f.sendSelection(ctx, address, eventlog.SelectRequest{
-				StreamID: streamID, Version: selection.version, Cameras: selection.cameras,
+				StreamID: initial.StreamID, Version: selection.version, Cameras: selection.cameras,
 			}) != nil {
 			concurrency.Sleep(ctx, pollInterval)
 			continue

@@ -61,11 +61,12 @@ func TestPublisherSendsSegmentEventsOfSubscribedCamerasOnly(t *testing.T) {
 func TestPublisherSendsAnalysisEventsThatNameASubscribedCamera(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 0)
+	c.setClusterVersion(cluster.FormatVersion2)
 	publisher, feed := c.StartPublisher("capture-0"), c.startFeed("gateway-0")
 	filter := Filter{Types: []cluster.EventType{cluster.EventAnalysis}, Cameras: []string{"a"}}
 	subscription, err := feed.Subscribe(filter, "")
 	require.NoError(t, err)
-	// A stream starts with all events, so the pair is repeated until only its second event arrives.
+	// In this version a stream starts with all events, so the pair is repeated until only its second event arrives.
 	var attemptCount int
 	deliveredIDs := map[string]bool{}
 	c.WaitUntil(func() bool {

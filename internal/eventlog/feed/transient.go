@@ -30,6 +30,8 @@ type transientRoute struct {
 	feed      *Feed
 	source    *source
 	eventType cluster.EventType
+	// hasOpenedStream is used only by followSource.
+	hasOpenedStream bool
 
 	mutex      sync.Mutex
 	generation uint64 // of the stream that delivers
@@ -43,22 +45,37 @@ func (r *transientRoute) getPosition() clock.Time {
 	return r.position
 }
 
+// followSource receives one direct stream. The first uses the connection on which the gateway polls the source, so that
+// the first consumer of a large cluster waits for no TLS handshake. That connection may have failed with the stream, so
+// each later one has its own.
 func (r *transientRoute) followSource(ctx context.Context) {
-	address := r.feed.getSourceNode(r.source).Address
-	streamID := strconv.FormatUint(rand.Uint64(), 16)
-	position := r.getPosition()
+	address, position, client := r.feed.getSourceNode(r.source).Address, r.getPosition(), r.feed.env.Client
+	if r.hasOpenedStream {
+		client = client.Clone()
+		defer client.Close()
+	}
+	r.hasOpenedStream = true
 	ctx, cancel := context.WithCancel(eventlog.WithResumePosition(ctx, position))
 	defer cancel()
+	sent := eventlog.SelectRequest{StreamID: strconv.FormatUint(rand.Uint64(), 16)}
 	// The publisher refuses a selection until the stream is open.
 	startSelections := sync.OnceFunc(func() {
-		r.feed.group.Go(func() { r.feed.sendSelections(ctx, address, streamID) })
+		r.feed.group.Go(func() { r.feed.sendSelections(ctx, address, sent) })
 	})
 	handleBatch := r.newBatchHandler(false, position)
-	_ = eventlog.ReceiveStream(metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, streamID), r.feed.env.Client,
-		eventlog.TransientStream, address, r.eventType, eventlog.StreamTimeout, func(events []cluster.Event) error {
-			startSelections()
-			return handleBatch(events)
-		})
+	receiveBatch := func(events []cluster.Event) error {
+		startSelections()
+		return handleBatch(events)
+	}
+	if !r.feed.membership.GetSettings().HasClusterVersion(cluster.FormatVersion3) {
+		_ = eventlog.ReceiveSharedStream(metadata.AppendToOutgoingContext(ctx, eventlog.StreamIDKey, sent.StreamID), client,
+			eventlog.TransientStream, address, r.eventType, eventlog.StreamTimeout, receiveBatch)
+		return
+	}
+	selection := r.feed.getSelection()
+	sent.Version, sent.Cameras = selection.version, selection.cameras
+	_ = eventlog.ReceiveSharedStream(ctx, client, eventlog.SelectedStream, address,
+		eventlog.SelectedRequest{Type: r.eventType, Selection: sent}, eventlog.StreamTimeout, receiveBatch)
 }
 
 // getPollDelay returns the time until the route can be silent, and at least pollInterval.

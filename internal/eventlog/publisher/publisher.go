@@ -99,6 +99,7 @@ func New(env eventlog.Environment, membership eventlog.Membership) *Publisher {
 	}
 	eventlog.ResumableStream.Handle(env.Server, rpc.FromGateway, p.serveResumable)
 	eventlog.TransientStream.Handle(env.Server, rpc.FromGateway.Or(rpc.FromRecord), p.serveTransient)
+	eventlog.SelectedStream.Handle(env.Server, rpc.FromGateway, p.serveSelected)
 	eventlog.SelectCamerasMethod.Handle(env.Server, rpc.FromGateway, p.handleSelect)
 	return p
 }

@@ -75,11 +75,15 @@ func (p *Publisher) listMissedEvents(ctx context.Context, eventType cluster.Even
 
 func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventType,
 	send func([]cluster.Event) error) error {
-	follower := newFollower[cluster.Event]()
 	streamID := strings.Join(metadata.ValueFromIncomingContext(ctx, eventlog.StreamIDKey), "")
+	return p.serveSelected(ctx, eventlog.SelectedRequest{Type: eventType, Selection: eventlog.SelectRequest{StreamID: streamID}}, send)
+}
+
+func (p *Publisher) serveSelected(ctx context.Context, request eventlog.SelectedRequest, send func([]cluster.Event) error) error {
+	follower := newFollower[cluster.Event]()
 	p.mutex.Lock()
-	follower.items = p.listMissedEvents(ctx, eventType)
-	p.transientFollowers[follower] = &transientFilter{eventType, eventlog.SelectRequest{StreamID: streamID}}
+	follower.items = p.listMissedEvents(ctx, request.Type)
+	p.transientFollowers[follower] = &transientFilter{request.Type, request.Selection}
 	p.mutex.Unlock()
 	defer func() {
 		p.mutex.Lock()
@@ -87,7 +91,7 @@ func (p *Publisher) serveTransient(ctx context.Context, eventType cluster.EventT
 		delete(p.transientFollowers, follower)
 	}()
 	heartbeatInterval := eventlog.HeartbeatInterval
-	if streamID != "" {
+	if request.Selection.StreamID != "" {
 		heartbeatInterval = eventlog.IdleHeartbeatInterval
 	}
 	return p.runStream(ctx, follower.ready, heartbeatInterval, func() error {
