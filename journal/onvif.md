@@ -33,4 +33,7 @@ Forty simulated cameras on 40 addresses in a network namespace, one run on a loa
 | From the start until all are recording | 5.7 |
 | A /24 with 40 devices of 40 sensors | 2.2, which is the connection timeout |
 
+With 40 simulator processes of one camera each, half of them with Media and a UsernameToken and all with clocks 1 to 40 hours off, all were recording 4.1 s after the search of their /26 began.
+`TestStreamThatGo2RTCReportsHasItsVideo` keeps the check against go2rtc (1.9.14). The npm client read both kinds again; it is in no test, since it would be a dependency for one call.
+
 [PTZ, the substream's settings](ptz.md) and [SD cards](sd-cards.md) have entries of their own.

@@ -29,11 +29,29 @@ The source is a flag in the segment's header and not in the epoch, so that it su
 On the virtual clock, with every frame compared with the simulator's bytes, order and capture time: 20 s gaps with a clock that is 7 hours off and 400 ppm slow, without RTCP, with a GOP of 4 s and with B-frames were filled without a
 lost or repeated frame, and 7 minutes took two epochs. The calls and the replay's headers and flags were compared with ONVIF's WSDL files and Streaming Specification. Recordings are listed by `GetRecordings`; the search service is not used.
 
-`scenarios/sd-cards.yaml` has not yet met its target of under 1 s for each camera. In two runs on 8 quiet CPUs, 887 and 815 of about 64,000 missed frames were still unrecorded 58 s after the storm, and live video met its targets. In the second, the worst camera lacked 12.5 s.
-On an overloaded host the median camera lost nothing, but some had their whole gap left. No frame at all was lost with 50 cameras, or with 200 and 103 s after the storm, one run each on a busy host.
-So the fill is probably too slow for the scenario, not incomplete: 8 replays at a time on each node need about 40 s, and a deferred one waits another 20 s.
-
-GStreamer 1.22's ONVIF server replayed 150 frames each of H.264, H.264 with B-frames and H.265, from the keyframe before the range and with the right times. It counts a range from 1900, so a proxy changed the year. It marks no last frame, so
+GStreamer 1.22's ONVIF server replayed 150 frames each of H.264, H.264 with B-frames and H.265, from the keyframe before the range and with the right times. It counts a range from 1900, so a pad probe moves the seek; `TestGStreamerReplaysFromTheKeyframeBeforeTheRange` repeats that without B-frames. It marks no last frame, so
 those replays ended at the idle timeout. It has no SOAP, and the whole path ran only against the simulator.
 
 The reboot test also found that a range from the first second of 1970 was sent as the year 1, since the zero time means none elsewhere.
+
+## The reconnect storm
+
+`scenarios/sd-cards.yaml` leaves 58 s to fill 16.5 s for each of 53 cameras on a node. Its worst camera lacked 12.5 s, and I took the fill for too slow. That was half of it. One run each, on 8 CPUs unless it says otherwise:
+
+| filler | last replay ends | worst camera |
+| --- | --- | --- |
+| An eighth of the cameras at a time, and 20 s of delay after yielding to live video | 74 s | 17 s; 8 cameras had nothing |
+| A quarter, and 5 s | not by the end | 9.2 and 10.5 s (two runs) |
+| The same at 0.2 Mbit/s, without the calibrated work | 54 s | 0 |
+| The same at 1 Mbit/s, without the calibrated work | 82 s | 3.4 s |
+| **The same, and a shortage of disk space stops only video above the contract** | not logged | 0 |
+
+A replay takes 6.1 s, since it reads 7 s around the gap to find and prove its ends. A quarter of the cameras at four times real time doubles a node's traffic, which its rate contracts allow.
+
+Going faster made it worse, with "live video is late" on all three nodes at once while no camera was late. That predicate included `IsDiskSpaceShort`. The flag only says that the projected video has reached the admission limit, and the imports themselves
+raised the projection to it. A cluster with disks sized to its retention would have filled little or nothing, although admission has reserved the gap's space.
+
+The flag had a purpose: a gap can be video that was dropped for its rate. So while it is set, a replay must stay under twice the declared bitrate at each keyframe. Two simpler checks failed their test. One at each frame refuses the first keyframe.
+One at the commit is too late, because the segments of an abandoned import still become visible.
+
+Evidence manifests list such video under `from_sd_card`, from the headers of the segments that the export has read. The timeline's runs do not have the flag, and adding it would have changed the index.

@@ -88,11 +88,11 @@ func (a cardAttempt) isDue() bool { return a.count < maxCardAttemptCount && !tim
 
 func (f *cardFiller) setFailure(err error) { f.failure.update(func(failure *error) { *failure = err }) }
 
-// isLiveVideoTimely is also false while more video could only be dropped or evicted.
+// isLiveVideoTimely is also false while the camera exceeds its rate contract.
 func (f *cardFiller) isLiveVideoTimely() bool {
 	now := f.env.Clock.Now()
 	_, isOverRate := f.contract.getState()
-	return f.reception.isStreaming() && f.local.isWriting() && !isOverRate && !f.isDiskSpaceShort.Load() &&
+	return f.reception.isStreaming() && f.local.isWriting() && !isOverRate &&
 		max(f.reception.getReceiveDelay(now), f.local.getStorageWait(now)) < maxLiveDelay &&
 		f.backlog.importingSince.load() == 0 && !f.importer.isLiveVideoLate.Load()
 }

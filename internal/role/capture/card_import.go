@@ -15,7 +15,10 @@ import (
 	"github.com/faircam/faircam/internal/videolog"
 )
 
-var errGapChanged = errors.New("another import has changed the gap")
+var (
+	errGapChanged     = errors.New("another import has changed the gap")
+	errReplayOverRate = errors.New("its video exceeds twice bitrate_mbps, and no disk space is spare: declare the true rate or add disks")
+)
 
 // cardGap is a gap with the stored video at its edges.
 type cardGap struct {
@@ -76,6 +79,9 @@ type cardImport struct {
 	session   rtspSession
 	pending   []*backlogSegment
 	epoch     *videolog.ImportEpoch // nil until the first segment
+	// excessBytes is the size of the frames from the anchor to latestTime, minus what the sustained rate allows.
+	excessBytes float64
+	latestTime  clock.Time
 }
 
 func (r cardRecording) importVideo(ctx context.Context, gap cardGap) (importedUntil clock.Time, err error) {
@@ -98,6 +104,8 @@ func (r cardRecording) importVideo(ctx context.Context, gap cardGap) (importedUn
 	switch isPlanned := errors.Is(replayErr, errReplayDone) || errors.Is(replayErr, errLiveVideoLate); {
 	case replayErr != nil && !isPlanned && !rtsp.IsClassified(replayErr), replayErr != nil && !i.dater.IsConfirmed():
 		return 0, replayErr
+	case i.lacksSpace():
+		return 0, errReplayOverRate
 	case errors.Is(replayErr, errReplayDone):
 		replayErr = nil
 	}
@@ -113,10 +121,16 @@ func (i *cardImport) getProofEnd() clock.Time {
 
 func (i *cardImport) addFrame(ctx context.Context, frame media.Frame, timeError time.Duration) error {
 	i.segmenter.addFrame(receivedFrame{Frame: frame, timeError: timeError, session: &i.session}, 0)
-	if !i.dater.IsConfirmed() {
+	bytesPerSecond, interval := i.assignment.getCamera().Spec.BitrateMbps*1e6/8, frame.Time.Sub(cmp.Or(i.latestTime, frame.Time))
+	if i.excessBytes -= contractRateFactor * bytesPerSecond * interval.Seconds(); frame.Keyframe && i.lacksSpace() {
+		return errReplayOverRate
+	}
+	if i.latestTime, i.excessBytes = frame.Time, i.excessBytes+float64(len(frame.Data)); !i.dater.IsConfirmed() {
 		return nil
 	} else if frame.Time.Add(-2*timeError) > i.getProofEnd() {
 		return errReplayDone
+	} else if i.lacksSpace() { // The rest of the GOP may make up for its keyframe.
+		return nil
 	}
 	// The margin leaves the last segments room to move back before the gap's end.
 	limit := i.gap.right[0].Earliest.Add(-time.Second)
@@ -126,6 +140,10 @@ func (i *cardImport) addFrame(ctx context.Context, frame media.Frame, timeError 
 	}
 	return i.appendSegments(ctx, count, join.Gap{Interval: clock.Interval{Start: i.gap.Start, End: clock.MaxTime}})
 }
+
+// lacksSpace enforces the sustained rate while no disk space is spare. Admission has reserved space for a gap like for any
+// other time, but a gap can also be video that was dropped for its rate.
+func (i *cardImport) lacksSpace() bool { return i.isDiskSpaceShort.Load() && i.excessBytes > 0 }
 
 // appendSegments stores the frames of the first count pending segments that belong in gap.
 func (i *cardImport) appendSegments(ctx context.Context, count int, gap join.Gap) error {

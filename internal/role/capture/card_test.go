@@ -148,6 +148,25 @@ func TestReplaysOfANodeAddAtMostItsCamerasBitrate(t *testing.T) {
 	require.Equal(t, slots.cameraCount.Load(), slots.activeCount.Load()*replaySpeed)
 }
 
+func TestWithoutSpareDiskSpaceOnlyVideoWithinTheContractIsFilled(t *testing.T) {
+	for declaredMbps, isFilled := range map[float64]bool{0.02: true, 0.005: false} {
+		clocktest.Run(t, func(t *testing.T) {
+			c := startCardCamera(t, simulator.StreamConfig{}, simulator.Behavior{})
+			c.updateCamera(func(camera *cluster.Camera) { camera.Spec.BitrateMbps = declaredMbps })
+			c.owner.card.isDiskSpaceShort.Store(true)
+			c.runFault(simulator.Fault{Kind: simulator.FaultDisconnect, Duration: 20 * time.Second})
+			time.Sleep(30 * time.Second)
+			gaps, cardDuration := c.verifyLog()
+			if isFilled {
+				require.Empty(t, gaps)
+			} else {
+				require.Zero(t, cardDuration)
+				require.ErrorIs(t, c.owner.card.failure.load(), errReplayOverRate)
+			}
+		})
+	}
+}
+
 func TestLongGapIsFilledAtALimitedRateWithFewImports(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		const outageDuration = 7 * time.Minute
