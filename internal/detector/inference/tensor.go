@@ -83,8 +83,13 @@ func (in *Input) AppendBinary(output []byte) []byte {
 			table[level] = math.Float32bits(in.getValue(level))
 		}
 		output = slices.Grow(output, 4*len(in.Pixels))[:start+4*len(in.Pixels)]
-		for index, level := range in.Pixels {
-			binary.LittleEndian.PutUint32(output[start+4*index:], table[level])
+		levels, values := in.Pixels, output[start:]
+		for ; len(levels) >= 4 && len(values) >= 16; levels, values = levels[4:], values[16:] {
+			binary.LittleEndian.PutUint64(values, uint64(table[levels[0]])|uint64(table[levels[1]])<<32)
+			binary.LittleEndian.PutUint64(values[8:], uint64(table[levels[2]])|uint64(table[levels[3]])<<32)
+		}
+		for index, level := range levels {
+			binary.LittleEndian.PutUint32(values[4*index:], table[level])
 		}
 	}
 	return output

@@ -16,23 +16,31 @@ import (
 
 // Field numbers of onnx.proto, each named after its message.
 const (
-	modelGraph, modelMetadata = 7, 14
-	entryKey, entryValue      = 1, 2
-	graphNode                 = 1
-	graphInitializer          = 5
-	graphInput, graphOutput   = 11, 12
-	graphValueInfo            = 13
-	nodeInput                 = 1
-	nodeOperator              = 4
-	tensorName, tensorRawData = 8, 9
-	valueName, valueType      = 1, 2
-	typeTensor                = 1
-	tensorTypeElement         = 1
-	tensorTypeShape           = 2
-	shapeDimension            = 1
-	dimensionValue            = 1
-	dimensionParameter        = 2
+	modelGraph, modelMetadata   = 7, 14
+	entryKey, entryValue        = 1, 2
+	graphNode                   = 1
+	graphInitializer            = 5
+	graphInput, graphOutput     = 11, 12
+	graphValueInfo              = 13
+	nodeInput, nodeOutput       = 1, 2
+	nodeOperator, nodeAttribute = 4, 5
+	attributeName               = 1
+	attributeIntegers           = 8
+	attributeType               = 20
+	tensorDimension             = 1
+	tensorElementType           = 2
+	tensorName, tensorRawData   = 8, 9
+	valueName, valueType        = 1, 2
+	typeTensor                  = 1
+	tensorTypeElement           = 1
+	tensorTypeShape             = 2
+	shapeDimension              = 1
+	dimensionValue              = 1
+	dimensionParameter          = 2
 )
+
+// attributeTypeIntegers is a value of attributeType.
+const attributeTypeIntegers = 7
 
 var (
 	dimensionPath = []protowire.Number{valueType, typeTensor, tensorTypeShape, shapeDimension}

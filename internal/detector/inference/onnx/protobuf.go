@@ -73,3 +73,10 @@ func (m message) replaceAll(replace func(message) message, path ...protowire.Num
 func (m message) appendBytes(number protowire.Number, contents []byte) message {
 	return protowire.AppendBytes(protowire.AppendTag(m, number, protowire.BytesType), contents)
 }
+
+func (m message) appendIntegers(number protowire.Number, values ...int64) message {
+	for _, value := range values {
+		m = protowire.AppendVarint(protowire.AppendTag(m, number, protowire.VarintType), uint64(value))
+	}
+	return m
+}

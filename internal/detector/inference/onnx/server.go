@@ -3,6 +3,7 @@ package onnx
 import (
 	"context"
 	"image"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"github.com/faircam/faircam/internal/detector/companion"
 	"github.com/faircam/faircam/internal/detector/inference"
 )
+
+var probeSize = image.Pt(96, 64)
 
 // Serve answers inference.Request until the node closes the connection. An empty libraryPath selects the system's
 // runtime.
@@ -69,17 +72,35 @@ func (l *library) openVariableSession(model message, signature inference.Signatu
 	}
 	variable := signature
 	variable.TrainedLength, variable.Input.Shape = shape[2], []int{1, 3, -1, -1}
-	opened, err := l.openSession(makeSizeVariable(model, signature), variable)
-	if err != nil {
+	model = makeSizeVariable(model, signature)
+	opened, expected := l.probeModel(model, variable)
+	if opened == nil {
 		return nil
 	}
-	size := image.Pt(96, 64)
-	probe := &inference.Input{Tensor: signature.Input, Pixels: make([]byte, 3*size.X*size.Y)}
-	probe.Shape = []int{1, 3, size.Y, size.X}
-	if outputs, err := opened.Run(context.Background(), probe, nil); err != nil ||
-		!slices.Equal(outputs[0].Shape, []int{1, inference.CountGridCells(size), output.Shape[2]}) {
+	if !slices.Equal(expected.Shape, []int{1, inference.CountGridCells(probeSize), output.Shape[2]}) {
 		opened.close()
 		return nil
 	}
+	if folded := l.openFoldedSession(model, variable, expected); folded != nil {
+		opened.close()
+		return folded
+	}
 	return opened
+}
+
+// probeModel returns a session and its first output for a fixed pattern of probeSize, or nil if either fails.
+func (l *library) probeModel(model message, signature inference.Signature) (*session, inference.Tensor) {
+	opened, err := l.openSession(model, signature)
+	if err != nil {
+		return nil, inference.Tensor{}
+	}
+	probe := &inference.Input{Tensor: signature.Input, Pixels: make([]byte, 3*probeSize.X*probeSize.Y), PixelMaximum: 255}
+	probe.Shape = []int{1, 3, probeSize.Y, probeSize.X}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(probe.Pixels)
+	outputs, err := opened.Run(context.Background(), probe, nil)
+	if err != nil {
+		opened.close()
+		return nil, inference.Tensor{}
+	}
+	return opened, outputs[0]
 }
