@@ -164,7 +164,7 @@ func (r *Reader) isDown(name string) bool {
 func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cluster.EpochFormat,
 	nodes []string, hedgeBudget *rate.Limiter) (segment.Segment, error) {
 	request := protocol.NewReadRequest(id)
-	answers, modes := make(chan answer, 2*len(nodes)), make([]protocol.ReadMode, len(nodes))
+	answers, modes := make(chan *answer, 2*len(nodes)), make([]protocol.ReadMode, len(nodes))
 	var lastDeletion protocol.LastDeletion
 	failure, pending := ErrDataLost, slices.Clone(nodes)
 	askedCount, answerCount, silentCount, askedAt := 0, 0, 0, time.Now()
@@ -177,7 +177,7 @@ func (r *Reader) readFromNodes(ctx context.Context, id segment.Header, format cl
 		if askedCount < len(nodes) {
 			name := nodes[askedCount]
 			request.Mode = modes[askedCount]
-			r.client.Call(name, request, func(response protocol.Response) { answers <- answer{name, response} })
+			r.client.Call(name, request, func(response protocol.Response) { answers <- &answer{name, response} })
 			askedCount, askedAt = askedCount+1, time.Now()
 		}
 	}
@@ -254,7 +254,7 @@ func (r *Reader) isDeleted(id segment.Header, deletion protocol.LastDeletion, si
 
 // releaseAnswers returns the bodies of the next count answers to the pool. A node's collection pacer does not count an
 // abandoned buffer as garbage, so a burst of hedges would raise the RSS by a segment each.
-func releaseAnswers(answers <-chan answer, count int) {
+func releaseAnswers(answers <-chan *answer, count int) {
 	for range count {
 		(<-answers).Segment.Body.Release()
 	}

@@ -25,12 +25,15 @@ func (v *view) GetCameraHead(id string) (cluster.Camera, bool) {
 }
 
 // ListCameras returns the cameras of the view sorted by ID, including removed ones. Each is like a result of GetCameraHead.
-func (v *view) ListCameras() []cluster.Camera {
+func (v *view) ListCameras() []cluster.Camera { return copyCameras(v.ListSharedCameras()) }
+
+// ListSharedCameras is ListCameras without a copy of each camera, which is read-only.
+func (v *view) ListSharedCameras() []*cluster.Camera {
 	v.mutex.RLock()
 	cameras := slices.Collect(maps.Values(v.cameras))
 	v.mutex.RUnlock()
 	slices.SortFunc(cameras, func(a, b *cluster.Camera) int { return strings.Compare(a.ID, b.ID) })
-	return copyCameras(cameras)
+	return cameras
 }
 
 func copyCameras(cameras []*cluster.Camera) []cluster.Camera {
@@ -57,13 +60,17 @@ func (v *view) GetNode(name string) (cluster.Node, bool) {
 func (v *view) ListNodes(role cluster.Role) []cluster.Node {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
-	var nodes []cluster.Node
-	for _, node := range v.nodes {
+	var names []string // A node is large, so each is copied once.
+	for name, node := range v.nodes {
 		if (role == "" || node.Role == role) && node.State != cluster.NodeRemoved {
-			nodes = append(nodes, node)
+			names = append(names, name)
 		}
 	}
-	slices.SortFunc(nodes, func(a, b cluster.Node) int { return strings.Compare(a.Name, b.Name) })
+	slices.Sort(names)
+	nodes := slices.Grow([]cluster.Node(nil), len(names))
+	for _, name := range names {
+		nodes = append(nodes, v.nodes[name])
+	}
 	return nodes
 }
 

@@ -50,9 +50,7 @@ type source struct {
 
 // updateSources runs the streams that the membership and the subscriptions call for.
 func (f *Feed) updateSources() {
-	var nodes []cluster.Node
-	nodes = append(nodes, f.membership.ListNodes(cluster.RoleCapture)...)
-	nodes = append(nodes, f.membership.ListNodes(cluster.RoleGateway)...)
+	nodeLists := [][]cluster.Node{f.membership.ListNodes(cluster.RoleCapture), f.membership.ListNodes(cluster.RoleGateway)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.ctx.Err() != nil {
@@ -61,14 +59,9 @@ func (f *Feed) updateSources() {
 	for _, known := range f.sources {
 		known.listed = false
 	}
-	for _, member := range nodes {
-		source := f.getSource(member.Name)
-		isNew := !source.wasListed
-		source.node, source.listed, source.wasListed, source.isRetired = member, true, true, false
-		if isNew {
-			for subscription := range f.subscriptions {
-				subscription.addPendingRange(source)
-			}
+	for _, nodes := range nodeLists {
+		for index := range nodes {
+			f.markListed(&nodes[index])
 		}
 	}
 	for _, source := range f.sources {
@@ -82,6 +75,17 @@ func (f *Feed) updateSources() {
 		}
 		for _, source := range f.sources {
 			f.setStream(source, eventType, subscribed && source.listed && source.node.Role == cluster.RoleCapture)
+		}
+	}
+}
+
+func (f *Feed) markListed(member *cluster.Node) {
+	source := f.getSource(member.Name)
+	isNew := !source.wasListed
+	source.node, source.listed, source.wasListed, source.isRetired = *member, true, true, false
+	if isNew {
+		for subscription := range f.subscriptions {
+			subscription.addPendingRange(source)
 		}
 	}
 }

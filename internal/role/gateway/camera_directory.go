@@ -56,8 +56,8 @@ func (d *cameraDirectory) checkCameraID(id string) error {
 func (d *cameraDirectory) selectCameras(call *request, matches func(*cluster.Camera) bool) []*cluster.Camera {
 	all := d.cameras.List()
 	selected := make([]*cluster.Camera, 0, len(all))
-	for index := range all {
-		if camera := &all[index]; call.principal.HasSite(camera.Spec.Site) && matches(camera) {
+	for _, camera := range all {
+		if call.principal.HasSite(camera.Spec.Site) && matches(camera) {
 			selected = append(selected, camera)
 		}
 	}
@@ -85,10 +85,9 @@ func (d *cameraDirectory) getEventSite(event *cluster.Event) string {
 
 // addCamerasWithoutOrigin extends labels to the matching cameras' events from the first release, which have no Origin.
 func (d *cameraDirectory) addCamerasWithoutOrigin(labels []eventlog.Label, matches func(*cluster.Camera) bool) []eventlog.Label {
-	cameras := d.cameras.List()
-	for index := range cameras {
-		if matches(&cameras[index]) {
-			labels = append(labels, eventlog.MakeLabel(eventlog.NoOriginField, cameras[index].ID))
+	for _, camera := range d.cameras.List() {
+		if matches(camera) {
+			labels = append(labels, eventlog.MakeLabel(eventlog.NoOriginField, camera.ID))
 		}
 	}
 	return labels

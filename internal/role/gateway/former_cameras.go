@@ -15,8 +15,7 @@ func (s *cameraService) addFormerCameras(call *request, cameras []*cluster.Camer
 		return cameras
 	}
 	all, settings := s.cameras.List(), s.control.GetSettings()
-	for index := range all {
-		camera := &all[index]
+	for _, camera := range all {
 		if call.principal.HasSite(camera.Spec.Site) {
 			continue
 		}

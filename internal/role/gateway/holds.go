@@ -84,8 +84,8 @@ func (s *holdService) listHolds(call *request, input *listHoldsInput) (*jsonRepl
 	previousCameraID, _, _ := strings.Cut(*cmp.Or(after, new("")), " ")
 	var selected []*cluster.Camera
 	cameras, holdCount := s.cameras.List(), 0
-	for index := range cameras {
-		if camera := &cameras[index]; len(camera.Holds) > 0 && camera.ID >= previousCameraID &&
+	for _, camera := range cameras {
+		if len(camera.Holds) > 0 && camera.ID >= previousCameraID &&
 			(len(cameraIDs) == 0 || slices.Contains(cameraIDs, camera.ID)) {
 			selected, holdCount = append(selected, camera), holdCount+len(camera.Holds)
 		}

@@ -111,9 +111,9 @@ func (a *ownerlessGapAnnouncer) runChecks(ctx context.Context) {
 // startSweep covers each change twice, because another gateway's announcement may not have been stored the first time.
 func (a *ownerlessGapAnnouncer) startSweep() {
 	revision, cameras := a.control.GetRevision(), a.cameras.List()
-	for index := range cameras {
-		if a.mayHaveLostOwner(&cameras[index], a.sweptRevisions[0]) {
-			a.unswept = append(a.unswept, cameras[index].ID)
+	for _, camera := range cameras {
+		if a.mayHaveLostOwner(camera, a.sweptRevisions[0]) {
+			a.unswept = append(a.unswept, camera.ID)
 		}
 	}
 	a.sweptRevisions = [2]int64{a.sweptRevisions[1], revision}

@@ -70,9 +70,8 @@ func (s *cameraService) collectSites() map[string]api.Site {
 	for _, document := range s.control.ListDocuments(controlclient.SiteTimeZoneKind) {
 		sites[document.Key] = api.Site{Name: document.Key, TimeZone: string(document.Value)}
 	}
-	cameras := s.cameras.List()
-	for index := range cameras {
-		if name := cameras[index].Spec.Site; cameras[index].RemovedAt == 0 {
+	for _, camera := range s.cameras.List() {
+		if name := camera.Spec.Site; camera.RemovedAt == 0 {
 			sites[name] = api.Site{Name: name, TimeZone: sites[name].TimeZone, CameraCount: sites[name].CameraCount + 1}
 		}
 	}

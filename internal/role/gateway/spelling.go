@@ -34,7 +34,7 @@ type cameraNames struct {
 	// hasModel and classCount are read once for a batch.
 	hasModel   bool
 	classCount int
-	cameras    []cluster.Camera
+	cameras    []*cluster.Camera
 	// requestedSites is by camera ID. A site that all its cameras leave is not in use, so one request can rename it.
 	requestedSites map[string]string
 	ids, sites     spellings
@@ -57,8 +57,7 @@ func (n *cameraNames) checkCamera(id, site string, stored *cluster.Camera) error
 func (n *cameraNames) indexCameras() {
 	n.ids, n.sites = make(spellings, len(n.cameras)), spellings{}
 	sites := map[string]bool{}
-	for index := range n.cameras {
-		camera := &n.cameras[index]
+	for _, camera := range n.cameras {
 		n.ids[strings.ToLower(camera.ID)] = camera.ID
 		site, isRequested := n.requestedSites[camera.ID]
 		if camera.RemovedAt == 0 && (!isRequested || site == camera.Spec.Site) && !sites[camera.Spec.Site] {
@@ -83,7 +82,7 @@ func (d *cameraDirectory) checkSiteSpellings(sites []string, getLocation func(in
 		_ = names.sites.checkName("", site) // of two spellings, the first stays
 	}
 	isKnown := func(site string) bool {
-		return slices.Contains(cellSites, site) || slices.ContainsFunc(names.cameras, func(camera cluster.Camera) bool {
+		return slices.Contains(cellSites, site) || slices.ContainsFunc(names.cameras, func(camera *cluster.Camera) bool {
 			return camera.Spec.Site == site ||
 				slices.ContainsFunc(camera.SiteHistory, func(former cluster.FormerSite) bool { return former.Site == site })
 		})

@@ -38,7 +38,7 @@ func TestUsersAndOutputsCanHaveBothNamesOfACorrectedSite(t *testing.T) {
 func TestRemovedCameraCannotBringBackASecondSpelling(t *testing.T) {
 	removed := cluster.Camera{ID: "a", RemovedAt: 1, Spec: cluster.CameraSpec{Site: "central"}}
 	for site, isAccepted := range map[string]bool{"Central": false, "central": true, "Depot": true} {
-		names := cameraNames{cameras: []cluster.Camera{removed, {ID: "b", Spec: cluster.CameraSpec{Site: site}}}}
+		names := cameraNames{cameras: []*cluster.Camera{&removed, {ID: "b", Spec: cluster.CameraSpec{Site: site}}}}
 		require.Equal(t, isAccepted, names.checkCamera("a", "central", &removed) == nil, site)
 	}
 }

@@ -120,9 +120,9 @@ func (a *Archiver) archivePeriod(ctx context.Context, period time.Duration, limi
 	}
 	var cameras []*cluster.Camera
 	start, all := clock.MaxTime, a.ListCameras()
-	for index := range all {
-		if resolved := settings.ResolveCamera(&all[index]); choosePeriod(getRetention(resolved)) == period {
-			cameras, start = append(cameras, &all[index]), min(start, max(all[index].AdmittedAt, resolved.ExpiryTime))
+	for _, camera := range all {
+		if resolved := settings.ResolveCamera(camera); choosePeriod(getRetention(resolved)) == period {
+			cameras, start = append(cameras, camera), min(start, max(camera.AdmittedAt, resolved.ExpiryTime))
 		}
 	}
 	if start = max(start, clock.Time(archivedUntil)); start >= dueUntil {

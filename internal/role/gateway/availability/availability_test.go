@@ -57,7 +57,7 @@ func (c *fakeCluster) PutDocument(_ context.Context, _, _ string, value []byte, 
 
 func (c *fakeCluster) getSource() Source {
 	return Source{
-		ListCameras: func() []cluster.Camera { return []cluster.Camera{c.camera} },
+		ListCameras: func() []*cluster.Camera { return []*cluster.Camera{new(c.camera)} },
 		ReadGaps: func(context.Context, *cluster.Camera, clock.Interval) ([]gapindex.Gap, clock.Time, error) {
 			expired := gapindex.Gap{Interval: clock.Interval{End: c.now.Add(-retention)}, Cause: cluster.CauseExpired}
 			if c.isUnavailable {

@@ -25,7 +25,7 @@ const (
 // Source is where an Archiver and a report read.
 type Source struct {
 	// ListCameras includes the removed ones.
-	ListCameras func() []cluster.Camera
+	ListCameras func() []*cluster.Camera
 	// ReadGaps returns the gaps that overlap interval, and the end of the last recorded interval or gap.
 	ReadGaps   func(context.Context, *cluster.Camera, clock.Interval) ([]gapindex.Gap, clock.Time, error)
 	ListEvents func(context.Context, eventlog.ListOptions) (eventlog.Page, error)

@@ -87,11 +87,10 @@ func (s Source) ReadReport(ctx context.Context, query Query) (items []api.Availa
 		}
 		return found
 	}
-	cameras := s.ListCameras()
-	for index := range cameras {
-		for _, period := range listPeriods(&cameras[index], query.Interval) {
-			if found := findRow(rowID{cameras[index].ID, period.Site}); found != nil {
-				found.camera, found.periods = &cameras[index], append(found.periods, period)
+	for _, camera := range s.ListCameras() {
+		for _, period := range listPeriods(camera, query.Interval) {
+			if found := findRow(rowID{camera.ID, period.Site}); found != nil {
+				found.camera, found.periods = camera, append(found.periods, period)
 			}
 		}
 	}

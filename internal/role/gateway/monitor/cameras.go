@@ -62,7 +62,7 @@ type Cameras struct {
 
 	mutex    sync.Mutex
 	revision int64
-	sorted   []cluster.Camera
+	sorted   []*cluster.Camera
 
 	coverageMutex    sync.Mutex
 	coverage         api.Coverage
@@ -76,13 +76,13 @@ func NewCameras(control Control, clusterClock *clock.Clock, client *rpc.Client) 
 	return &Cameras{control: control, clock: clusterClock, reports: newReportCache(control, client), revision: -1}
 }
 
-// List returns every camera of the view, ordered by ID. The slice is shared and read-only. Old epochs need
+// List returns every camera of the view, ordered by ID. The slice and the cameras are shared and read-only. Old epochs need
 // cluster.Camera.Expand.
-func (c *Cameras) List() []cluster.Camera {
+func (c *Cameras) List() []*cluster.Camera {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if revision := c.control.GetRevision(); revision != c.revision {
-		c.revision, c.sorted = revision, c.control.ListCameras()
+		c.revision, c.sorted = revision, c.control.ListSharedCameras()
 	}
 	return c.sorted
 }

@@ -29,7 +29,7 @@ const (
 type Control interface {
 	GetRevision() int64
 	IsConnected() bool
-	ListCameras() []cluster.Camera
+	ListSharedCameras() []*cluster.Camera
 	GetCamera(id string) (cluster.Camera, bool)
 	GetNode(name string) (cluster.Node, bool)
 	ListNodes(role cluster.Role) []cluster.Node
@@ -197,7 +197,7 @@ func buildReportFromView(control Control) controlclient.Status {
 			"left elect no leader, run `faircam recover-quorum` on one",
 	}}}
 	cameraCounts := map[string]int{}
-	for _, camera := range control.ListCameras() {
+	for _, camera := range control.ListSharedCameras() {
 		if epoch, found := camera.GetLatestEpoch(); found && epoch.Seal == nil {
 			cameraCounts[epoch.Owner]++
 			for _, member := range epoch.Nodeset {

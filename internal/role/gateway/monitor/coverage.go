@@ -66,9 +66,9 @@ func (c *Cameras) getSummaryAge() time.Duration {
 func (c *Cameras) summarizeCameras() []Camera {
 	all := c.List()
 	admitted, owners := make([]*cluster.Camera, 0, len(all)), map[string]struct{}{}
-	for index := range all {
-		if all[index].RemovedAt == 0 {
-			admitted, owners[all[index].Owner] = append(admitted, &all[index]), struct{}{}
+	for _, camera := range all {
+		if camera.RemovedAt == 0 {
+			admitted, owners[camera.Owner] = append(admitted, camera), struct{}{}
 		}
 	}
 	c.ownerCount.Store(int64(len(owners)))

@@ -20,7 +20,7 @@ import (
 // polledView has capture nodes with 40 cameras each, of which the first is offline.
 type polledView struct {
 	singleCameraView
-	cameras        []cluster.Camera
+	cameras        []*cluster.Camera
 	clusterVersion int
 	summaryCount   atomic.Int64
 }
@@ -29,7 +29,7 @@ func (v *polledView) GetSettings() cluster.Settings {
 	return cluster.Settings{ClusterVersion: v.clusterVersion}
 }
 
-func (v *polledView) ListCameras() []cluster.Camera { return v.cameras }
+func (v *polledView) ListSharedCameras() []*cluster.Camera { return v.cameras }
 
 func newPolledCameras(t testing.TB, nodeCount, clusterVersion int) *Cameras {
 	network, view := nodetest.NewMemoryNetwork(t), &polledView{clusterVersion: clusterVersion}
@@ -39,7 +39,7 @@ func newPolledCameras(t testing.TB, nodeCount, clusterVersion int) *Cameras {
 		var statuses []cluster.CameraStatus
 		for index := range 40 {
 			id, now := fmt.Sprint(name, "-camera-", index), capture.Clock.Now()
-			view.cameras = append(view.cameras, cluster.Camera{ID: id, Owner: name, LastEpoch: 1, Spec: cluster.CameraSpec{
+			view.cameras = append(view.cameras, &cluster.Camera{ID: id, Owner: name, LastEpoch: 1, Spec: cluster.CameraSpec{
 				Site: name, MainURL: "rtsp://camera.invalid/main", SubURL: "rtsp://camera.invalid/sub",
 			}})
 			statuses = append(statuses, cluster.CameraStatus{

@@ -27,7 +27,7 @@ func (singleCameraView) IsConnected() bool { return true }
 
 func (singleCameraView) GetSettings() cluster.Settings { return cluster.Settings{} }
 
-func (singleCameraView) ListCameras() []cluster.Camera { return []cluster.Camera{testCamera} }
+func (singleCameraView) ListSharedCameras() []*cluster.Camera { return []*cluster.Camera{&testCamera} }
 
 func (singleCameraView) GetNode(name string) (cluster.Node, bool) {
 	return cluster.Node{Name: name, Address: name}, true

@@ -103,8 +103,8 @@ func TestGatewayWithoutControlAnnouncesOutagesIfOnlyAnIdleCaptureNodeAnswers(t *
 // recordedCameraView is a singleCameraView whose camera has had an epoch, so that it is offline without a report.
 type recordedCameraView struct{ singleCameraView }
 
-func (recordedCameraView) ListCameras() []cluster.Camera {
+func (recordedCameraView) ListSharedCameras() []*cluster.Camera {
 	camera := testCamera
 	camera.LastEpoch = 1
-	return []cluster.Camera{camera}
+	return []*cluster.Camera{&camera}
 }

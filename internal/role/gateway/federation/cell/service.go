@@ -43,7 +43,7 @@ type Options struct {
 	// Address is where a hub reaches the Service.
 	Address string
 	// ListCameras returns the view's cameras, ordered by ID.
-	ListCameras func() []cluster.Camera
+	ListCameras func() []*cluster.Camera
 	GetStatus   func() api.Status
 	// GetCoverage can wait for capture nodes.
 	GetCoverage func() api.Coverage
