@@ -73,6 +73,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Writing to few hard disks at a time](hard-disks.md)
 - [Huge pages for the heap](huge-pages.md)
 - [Readers on hard disks](noisy-readers.md)
+- [Parity at the limits of space, disks and memory](parity-at-the-limits.md)
 - [Parity in the product](parity-integration.md)
 - [Parity on separate machines](parity-on-separate-machines.md)
 - [Parity in place of the second copy](parity.md)

@@ -116,8 +116,12 @@ func TestCodedVideoSurvivesTwoErasedMachinesTwice(t *testing.T) {
 }
 
 // listMetric returns the first sample of a metric on each running record node.
-func (c *testCluster) listMetric(name string) (values []float64) {
-	for _, node := range c.ListNodes(cluster.RoleRecord) {
+func (c *testCluster) listMetric(name string) []float64 {
+	return c.listRoleMetric(cluster.RoleRecord, name)
+}
+
+func (c *testCluster) listRoleMetric(role cluster.Role, name string) (values []float64) {
+	for _, node := range c.ListNodes(role) {
 		if !node.IsRunning() {
 			continue
 		}
@@ -150,15 +154,20 @@ func (c *testCluster) sumVideoBytes(end time.Time) (total float64) {
 }
 
 // BenchmarkParity records 150 uneven cameras on 14 machines. It reports the disk space for each byte of video once the
-// journals are gone, and the record nodes' CPU time. A retention of zero keeps two copies. It writes up to 6 GB.
+// journals are gone, the record nodes' CPU time and control's commits. A retention of zero keeps two copies. It writes up to 6 GB.
 func BenchmarkParity(b *testing.B) {
 	for _, retention := range []time.Duration{0, 10 * time.Minute} {
 		b.Run(fmt.Sprint("retention_", retention), func(b *testing.B) {
 			c := startCluster(b, launcher.Options{DiskQuota: 200e9, Retention: retention}, 14, 150, 2)
 			c.recordFor(20 * time.Second)
+			countCommits := func() float64 {
+				return c.listRoleMetric(cluster.RoleControl, "faircam_control_commit_seconds_count")[0]
+			}
+			initialCommitCount := countCommits()
 			start, initialSeconds := time.Now(), c.sumMetric("process_cpu_seconds_total")
 			b.ReportMetric(c.watchLag(func(api.Repair) bool { return time.Since(start) > 48*time.Second }), "lag-ms")
 			seconds, end := c.sumMetric("process_cpu_seconds_total")-initialSeconds, time.Now()
+			b.ReportMetric(countCommits()-initialCommitCount, "control-commits")
 			b.ReportMetric(seconds/(c.sumVideoBytes(end)-c.sumVideoBytes(start))*1e9, "cpu-s/GB")
 			for _, id := range c.cameraIDs {
 				require.NoError(b, c.API.RemoveCamera(b.Context(), id))
@@ -259,7 +268,9 @@ func BenchmarkCodedVideoThroughItsLifetime(b *testing.B) {
 	c.verifyUnexpiredSegments(segments)
 
 	held := slices.MinFunc(first, func(a, b api.Segment) int { return a.End.Compare(b.End) })
-	others := slices.DeleteFunc(slices.Clone(c.cameraIDs), func(id string) bool { return id == held.Camera })
+	others := slices.DeleteFunc(slices.Clone(c.cameraIDs), func(id string) bool { // The first two start without parity.
+		return id == held.Camera || !slices.ContainsFunc(first, func(listed api.Segment) bool { return listed.Camera == id })
+	})
 	lengthened, shortened := others[0], others[1]
 	setRetention := func(id, retention string) {
 		camera, err := c.API.GetCamera(b.Context(), id)
