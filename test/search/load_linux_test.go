@@ -167,13 +167,18 @@ func (r *rig) observePhase(ctx context.Context, phase string, results *samples) 
 	group.Wait()
 }
 
-// requireLiveIndex checks that a hundred of the cameras have a complete index of half a minute.
+// requireLiveIndex checks that a hundred of the cameras have a complete index of half a minute, unless they have
+// moved: a new owner has no picture to compare its first with.
 func (r *rig) requireLiveIndex(cameraCount int) {
-	end := time.Now().Add(-20 * time.Second)
+	start, end := time.Now().Add(-50*time.Second), time.Now().Add(-20*time.Second)
 	for index := 0; index < cameraCount; index += max(cameraCount/100, 1) {
-		found, err := r.API.SearchActivity(r.t.Context(), getCameraID(index), apiclient.BuildRangeQuery(end.Add(-30*time.Second), end))
+		found, err := r.API.SearchActivity(r.t.Context(), getCameraID(index), apiclient.BuildRangeQuery(start, end))
 		require.NoError(r.t, err)
-		assert.Empty(r.t, found.Unindexed, getCameraID(index))
+		if len(found.Unindexed) > 0 {
+			camera, err := r.API.GetCamera(r.t.Context(), getCameraID(index))
+			require.NoError(r.t, err)
+			assert.True(r.t, camera.LastMove != nil && camera.LastMove.Time.After(start.Add(-5*time.Second)), "%s lacks %v", camera.ID, found.Unindexed)
+		}
 	}
 }
 
