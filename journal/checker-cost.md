@@ -146,7 +146,7 @@ The checker itself took 0.49 and 0.46 cores, and 0.39 with two threads; that was
 At 24,000 cameras the checker reported 229 alerts as never stored. They were all alerts of all nodes between 126.8 and 128.3 s, and such sharp edges pointed to the checker. It listed the last minute every 5 s, which is 12,000 alerts, under a timeout of 4 s.
 By those edges no listing succeeded from 127 to 188 s, and the window moved on regardless. Each 5 s is now listed three times, the last at the same age as before, and a failed query is repeated until its alerts expire.
 
-## Open: reads on hosts whose CPU is stolen
+## Reads on hosts whose CPU is stolen
 
 A second run of 6,000 full-rate cameras on separate machines, with first reads at each acknowledgement, was worse: 86,903 segments expired unread, and 491 were reported lost after timeouts.
 A segment of 4 Mbit/s fills a batch, so these were single reads, as in the last release. Two things differed from the first run:
@@ -161,4 +161,19 @@ Why the remote gateway is so slow was not measured. The send window, whose targe
 **A guess that was not confirmed:** that the send window also throttles a client on the gateway's own machine. A fixed window of 2 MiB for such clients changed nothing on a crowded host (8,875 and 9,592 Mbit/s before, 8,731 and 9,539 after).
 With the gateway stopped five sixths of the time it gained 12% (2,420 and 1,959; 2,744 and 2,176). It was not kept.
 
-To try next, in this order: give each shard only its own gateway; let a timeout move only the repeated request while the gateway still completes others; and time a read out on a lack of progress, so that a slow gateway's work is not discarded.
+With only its own gateway for each shard, the next run left 12 segments unread and reported 251 lost. All were in one shard, whose host had 60% stolen, and the reported ones belong to three cameras. I take them for its busiest: 96 reads share
+the gateway's rate equally, so a large segment takes over 4 s each time.
+
+| option | result |
+| --- | --- |
+| Time a read out when it gets no byte for 4 s | Built, and dropped before it landed. Those reads timed out before their headers, because a gateway fetches a whole segment first. |
+| A timeout moves only its own retry | Not built. A gateway with a slow link completes small requests, so its reads would never leave it. |
+| A read that exceeds 4 s sends later requests elsewhere, and times out once its gateway has completed nothing for 4 s | Chosen. A paused gateway is left as soon as before, and the gateway's own 15 s bound a single read. Not yet run at the full bitrate. |
+
+## Fewer calls for an audit
+
+A writer keeps its two members while they work, but a listing and its check of the fences asked all four. A reader now remembers which members had video, and asks the others after a failure, an incomplete answer or 50 ms.
+Counted in a real run, an audit takes 12 calls instead of 19. **The gain in CPU was not measurable:** at 1,000 cameras the gateways used 0.97 and 1.11 cores before and 1.04 after, on a host whose stolen share varied by more.
+
+Carrying the fences in the listing would leave 8 calls, for an estimated 9% of a gateway. I did not build it, since it reorders the proof that a read is complete. A fifth of the first cost needs more than all of that:
+reads, events on two gateways and audits each take a similar share.

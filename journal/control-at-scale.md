@@ -37,6 +37,9 @@ nodes and 3 of 108 capture nodes vacant, the fullest node's share is 1.10 of its
 1.7 million entries at 1,250 machines. It now has those among 32 neighbors (254,000 entries), and skips a change that names none of its nodes. It takes only references
 under the replica's lock. Heartbeats used that lock to find their node, so they could wait behind a commit that waited behind a snapshot; they now read an immutable copy.
 
+**The two steps that remained above 100 ms.** A new leader built the planner's index of all cameras. I first tried to make that cheaper, with a presized map and no list of changes, and it stayed at 77 to 199 ms on a loaded host:
+it is cache misses. Followers now keep the index, as they keep the load, and the step takes 10 to 35 ms on the same host. That costs each follower about 30 MB at 24,000 cameras. The scan of nodesets, at up to 172 ms there, now runs in steps of 1,000 cameras.
+
 ## Heartbeats and watches
 
 1,250 machines and 50,000 cameras; 8 CPUs for the three control nodes and 8 for the emulators. Seconds, with false failures in parentheses.

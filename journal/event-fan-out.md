@@ -52,3 +52,12 @@ link that dropped up to a third of its packets kept alerts within 813 ms in nine
 
 Not built: a limit for each client address that follows the retransmissions of its event streams, with `TCP_NOTSENT_LOWAT` on video
 connections so that it takes effect at once. It needs a reproduction first.
+
+## The first consumer at 592 machines
+
+In the second run at 24,000 cameras, two gateways gave their first consumer no `analysis` event for over 3 s. Each had opened two TLS connections to every capture node, and each stream carried all cameras until a
+second call selected some. The streams now open with their selection, on the connection over which the gateway polls the node. A stream that has failed still gets a new connection, because the old one may be in TCP's backoff.
+
+`BenchmarkFirstSubscription` takes 1.4 to 1.8 s of CPU for both ends, against 4.4 to 6.0, in three alternating runs on a loaded host. The two changes were measured only together, and without events, so the old figure omits the unselected ones.
+
+A quarter of such a gateway's allocations were copies of all cameras at each poll, and of all nodes four times a second. The first are gone and the second are smaller. Its profile is otherwise flat: 13% is the collector, with 23,000 goroutines.

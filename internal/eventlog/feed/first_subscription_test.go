@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/measure"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/eventlog"
@@ -58,4 +60,42 @@ func TestFirstSubscriptionOpensNoConnectionAndGetsOnlyItsCameras(t *testing.T) {
 		require.Equal(t, "named", deliveries[0].Event.ID)
 		require.Zero(t, dialCount.Load())
 	})
+}
+
+// BenchmarkFirstSubscription measures the time until 592 publishers serve a consumer of 857 cameras, and the CPU time of
+// both ends.
+func BenchmarkFirstSubscription(b *testing.B) {
+	c := newTestCluster(b, 0)
+	sources := make([]*publisher.Publisher, 592)
+	for index := range sources {
+		sources[index] = c.StartPublisher(fmt.Sprint("capture-", index))
+	}
+	filter, feed := Filter{Types: transientTypes}, c.startFeed("gateway-0")
+	for index := range 857 {
+		filter.Cameras = append(filter.Cameras, fmt.Sprint("camera-", index))
+	}
+	for _, node := range c.ListNodes(cluster.RoleCapture) { // as the gateway's polls do
+		require.Error(b, feed.sendSelection(b.Context(), node.Address, eventlog.SelectRequest{StreamID: "unknown"}))
+	}
+	c.waitUntilFollowing(feed)
+	waitForSources := func(hasSubscriber bool) {
+		for _, source := range sources {
+			for source.HasSubscriber(cluster.EventSegment) != hasSubscriber || source.HasSubscriber(cluster.EventAnalysis) != hasSubscriber {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+	var cpuTime time.Duration
+	for b.Loop() {
+		startCPU := measure.GetOwnCPUTime()
+		subscription, err := feed.Subscribe(filter, "")
+		require.NoError(b, err)
+		waitForSources(true)
+		b.StopTimer()
+		cpuTime += measure.GetOwnCPUTime() - startCPU
+		subscription.Close()
+		waitForSources(false)
+		b.StartTimer()
+	}
+	b.ReportMetric(cpuTime.Seconds()*1000/float64(b.N), "cpu-ms/op")
 }
