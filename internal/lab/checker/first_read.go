@@ -114,7 +114,12 @@ func (o *Observer) readBatch(ctx context.Context, batch []firstRead) {
 	buffer, release := o.acquireReadBuffer(false)
 	// The first gateway also sends the events, so it need not ask a segment's owner for its watermark.
 	var err error
-	_ = o.config.Gateways.readVideoFrom(ctx, 0, func(ctx context.Context, client *apiclient.Client) error {
+	onOverdue := func() {
+		for _, read := range batch {
+			read.watcher.markOverdue(read.tracked)
+		}
+	}
+	_ = o.config.Gateways.readVideoFrom(ctx, 0, onOverdue, func(ctx context.Context, client *apiclient.Client) error {
 		buffer, err = client.ReadSegmentBatch(ctx, names, buffer, handleEntry)
 		return cmp.Or(err, entryError)
 	})

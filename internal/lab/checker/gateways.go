@@ -62,15 +62,17 @@ func (g *Gateways) SendRequestFrom(firstIndex int, request func(*apiclient.Clien
 	return g.recordResult(index, request(g.clients[index]))
 }
 
-// readVideoFrom is SendRequestFrom for a read of segments. A read that exceeds requestTimeout sends later requests to
-// another gateway, but times out only once its gateway has completed no request for that long. The largest segments of a
-// slow gateway would otherwise be fetched and discarded until they expire (journal/checker-cost.md).
-func (g *Gateways) readVideoFrom(ctx context.Context, firstIndex int, read func(context.Context, *apiclient.Client) error) error {
+// readVideoFrom is SendRequestFrom for a read of segments. A read that exceeds requestTimeout calls onOverdue and
+// sends later requests to another gateway, but times out only once its gateway has completed no request for that long. The
+// largest segments of a slow gateway would otherwise be fetched and discarded until they expire (journal/checker-cost.md).
+func (g *Gateways) readVideoFrom(ctx context.Context, firstIndex int, onOverdue func(),
+	read func(context.Context, *apiclient.Client) error) error {
 	index := g.selectGateway(firstIndex)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(requestTimeout, func() {
 		g.failedAt[index].Store(time.Now().UnixNano())
+		onOverdue()
 		for ctx.Err() == nil {
 			if deadline := time.Unix(0, g.succeededAt[index].Load()).Add(requestTimeout); time.Now().Before(deadline) {
 				SleepUntil(ctx, deadline)

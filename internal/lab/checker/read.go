@@ -2,6 +2,8 @@ package checker
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -51,7 +53,8 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 	o, unread := w.observer, slices.Clone(segments)
 	start, end := o.config.ClusterStart.Add(segments[0].Start), o.config.ClusterStart.Add(segments[len(segments)-1].End)
 	buffer, release := o.acquireReadBuffer(segments[0].isReread())
-	err := o.config.Gateways.readVideoFrom(ctx, w.gatewayIndex, func(ctx context.Context, client *apiclient.Client) (err error) {
+	onOverdue := func() { w.markOverdue(segments...) }
+	err := o.config.Gateways.readVideoFrom(ctx, w.gatewayIndex, onOverdue, func(ctx context.Context, client *apiclient.Client) (err error) {
 		buffer, err = client.ReadSegments(ctx, w.camera.ID, start, end, buffer, func(id string, body []byte) {
 			// The audits find a segment that no event has named.
 			if index := slices.IndexFunc(unread, func(tracked *trackedSegment) bool { return tracked.ID == id }); index >= 0 {
@@ -69,8 +72,8 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, tracked := range unread {
-		if now := o.getElapsed(); now < tracked.Start+o.config.Retention-expiryTolerance {
-			w.addViolation(SegmentLost, now, "a read of its range omits acknowledged segment %s %s", tracked.ID,
+		if !w.isNearExpiry(tracked) {
+			w.addViolation(SegmentLost, o.getElapsed(), "a read of its range omits acknowledged segment %s %s", tracked.ID,
 				formatInterval(tracked.Interval))
 		}
 	}
@@ -81,7 +84,8 @@ func (w *cameraWatcher) readRange(ctx context.Context, segments []*trackedSegmen
 func (w *cameraWatcher) readSegment(ctx context.Context, tracked *trackedSegment) {
 	o := w.observer
 	buffer, release := o.acquireReadBuffer(tracked.isReread())
-	err := o.config.Gateways.readVideoFrom(ctx, w.gatewayIndex, func(ctx context.Context, client *apiclient.Client) (err error) {
+	onOverdue := func() { w.markOverdue(tracked) }
+	err := o.config.Gateways.readVideoFrom(ctx, w.gatewayIndex, onOverdue, func(ctx context.Context, client *apiclient.Client) (err error) {
 		buffer, err = client.ReadSegment(ctx, w.camera.ID, tracked.ID, buffer[:0])
 		return err
 	})
@@ -108,9 +112,29 @@ func (w *cameraWatcher) acceptBody(tracked *trackedSegment, data []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	tracked.Segment, tracked.needsRead = summary, false
+	if errors.Is(tracked.readError, errReadOverdue) {
+		tracked.readError = nil
+	}
 	for _, violation := range violations {
 		w.addViolation(violation.Kind, violation.getTime(), "segment %s: %s", tracked.ID, violation.Message)
 	}
+}
+
+var errReadOverdue = fmt.Errorf("its read took over %v and did not end before it expired", requestTimeout)
+
+// markOverdue makes it a violation if the running read of segments does not end before they expire.
+func (w *cameraWatcher) markOverdue(segments ...*trackedSegment) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, tracked := range segments {
+		if tracked.needsRead && tracked.readError == nil && !w.isNearExpiry(tracked) {
+			tracked.readError = errReadOverdue
+		}
+	}
+}
+
+func (w *cameraWatcher) isNearExpiry(tracked *trackedSegment) bool {
+	return w.observer.getElapsed() >= tracked.Start+w.observer.config.Retention-expiryTolerance
 }
 
 // isAbsence reports whether err is the claim that the requested video does not exist.
@@ -125,14 +149,13 @@ func (w *cameraWatcher) handleReadError(tracked *trackedSegment, err error) {
 	w.observer.countRetry("read segment "+tracked.ID+" of "+w.camera.ID, err)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	now := w.observer.getElapsed()
-	if now >= tracked.Start+w.observer.config.Retention-expiryTolerance {
+	if w.isNearExpiry(tracked) {
 		return
 	}
 	tracked.readError = err
 	if isAbsence(err) {
 		tracked.needsRead = false
-		w.addViolation(SegmentLost, now, "segment %s, acknowledged at %.3f s, was reported absent: %v", tracked.ID,
+		w.addViolation(SegmentLost, w.observer.getElapsed(), "segment %s, acknowledged at %.3f s, was reported absent: %v", tracked.ID,
 			tracked.AcknowledgedAt.Seconds(), err)
 	}
 }

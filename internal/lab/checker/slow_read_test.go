@@ -52,3 +52,35 @@ func TestSlowReadTimesOutOnlyOnceItsGatewayCompletesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestReadThatNeverEndsIsALossAlthoughItsGatewayCompletesOthers(t *testing.T) {
+	for _, batchLength := range []int{1, 2} {
+		clocktest.Run(t, func(t *testing.T) {
+			const retention = 20 * time.Second
+			listener, g := memorynet.Listen(), newMockGateway(0)
+			server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })}
+			go func() { _ = server.Serve(listener) }()
+			defer server.Close()
+			gateways, err := NewGateways(apiclient.Options{URLs: []string{"http://" + listener.Addr().String()}, DialContext: memorynet.DialContext})
+			require.NoError(t, err)
+			defer gateways.Close()
+			o := NewObserver(Config{
+				Gateways: gateways, Cameras: []Camera{{ID: testCamera}}, Start: g.start, ClusterStart: g.start,
+				Duration: time.Minute, Retention: retention, Logger: slog.New(slog.DiscardHandler),
+			})
+			watcher := o.watchers[testCamera]
+			for _, stored := range g.segments[:batchLength] {
+				watcher.addAcknowledgement(stored.Segment, 0)
+			}
+			require.True(t, o.batcher.slots.TryAcquire(int64(batchLength)))
+			go o.readBatch(t.Context(), o.batcher.takeReads())
+			for o.getElapsed() < retention+time.Second {
+				_ = gateways.recordResult(0, nil)
+				time.Sleep(time.Second)
+			}
+			watcher.finishIteration()
+			assert.Equal(t, map[Kind]int{SegmentLost: batchLength}, watcher.violationCounts)
+			assert.Zero(t, o.result.Counters.UnreadSegmentCount)
+		})
+	}
+}
