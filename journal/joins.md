@@ -197,3 +197,13 @@ so the two have no frame in common (`unproved-joins`). At 5 frames/s, one in fiv
 
 The checker accepted every second alert as linked and within a fault of the owner. In the large runs the starvation was no declared fault, so such alerts counted as `duplicate_alert`. Most come from an owner without a standby that resumes
 and alerts before it learns of the move. It could first ask control, but that delays a starved machine's alerts, most when control is slow too, and leaves the pairs in which the successor is second. It was not built.
+
+## Adjacent frames without a common one
+
+The second run at 24,000 cameras still had four gaps of 1 ms. In each, one session ended just before the keyframe at which the other began: a starved owner that was declared dead, or a candidate that lost its trial.
+
+`areAdjacent` is a third proof. The keyframe must be certainly later than the edge's frame, and the widest distance that their bounds allow must be below two of the shortest spacings among four frames on each side. The
+[failed attempt](bugs/unproved-joins.md) compared upper bounds only. This one assumes only that the camera sent no faster within the hole than on both sides, as the detection of discards within a session does.
+
+The usual time error is 100 ms, so it proves joins at 5 frames/s and none at 25, where only one in 25 sessions ends there. Hashing the frame before a session's first keyframe would cover most of those, and was not built.
+The property test gained seeds with narrow bounds, and finds a silent hole if three spacings are allowed.

@@ -51,7 +51,7 @@ func (r *neighborReader) readLeft(ctx context.Context, logRuns []segment.Run, ga
 			continue
 		}
 		for sequence := logRun.Last; sequence >= logRun.First; sequence-- {
-			if run.OwnStart.IsKnown || len(left) > 0 && !run.NeedsEarlierFrames(left) {
+			if run.OwnStart.IsKnown || len(left) > 1 && !run.NeedsEarlierFrames(left) {
 				return left, nil
 			}
 			stored, err := r.readSegment(ctx, segmentID{logRun.Epoch, sequence})
@@ -82,7 +82,7 @@ func (r *neighborReader) readRight(ctx context.Context, logRuns []segment.Run, g
 		if logRun.Start != edge {
 			continue
 		}
-		for sequence := logRun.First; sequence <= logRun.Last && !isEnough(); sequence++ {
+		for sequence := logRun.First; sequence <= logRun.Last && (!isEnough() || len(right) == 1 && !run.OwnEnd.IsKnown); sequence++ {
 			stored, err := r.readSegment(ctx, segmentID{logRun.Epoch, sequence})
 			if err != nil {
 				return right, 0, ignoreDeletion(err)

@@ -1,11 +1,13 @@
 // Package join decides which frames of a session belong in a gap of a camera's log, and whether they are contiguous
 // with the video on either side. It is pure, and serves takeovers, reconnections and imports alike.
 //
-// An edge of a gap is joined only with a proof, of which there are two:
+// An edge of a gap is joined only with a proof, of which there are three:
 //
 //   - The node's own records show that the stored frame at the edge is a frame of the same session.
 //   - The log and the session have an equal keyframe whose time bounds overlap. It must not repeat within the
 //     combined width of those bounds, and one of the two must have that much contiguous video to show it.
+//   - The time bounds leave no room for a frame between the edge and a keyframe, at the frame rate on both sides.
+//     With the usual time error, that needs at most about 8 frames/s.
 //
 // Without a proof, the frames start at a keyframe that the log cannot have, end before the first one that it may
 // have, and stay MinGap away from the edge. So a frame is never stored twice and never missing without a gap.
@@ -150,6 +152,9 @@ func Fit(gap Gap, run Run) Placement {
 		start = alignFrames(known, run.Frames, slices.Backward(known))
 		start.Index += len(gap.Left)
 	}
+	if !start.IsKnown {
+		start = run.findAdjacentStart(gap.Left)
+	}
 	if start.IsKnown {
 		placement.From = max(start.Index, run.First)
 		placement.IsStartProved = start.Index >= run.First && !gap.followsStep
@@ -171,6 +176,10 @@ func Fit(gap Gap, run Run) Placement {
 	if end.IsKnown {
 		placement.To = min(end.Index, run.Limit)
 		placement.IsEndProved = end.Index <= run.Limit && end.Index < len(run.Frames)
+		return placement
+	}
+	if end = run.findAdjacentEnd(gap.Right); end.IsKnown {
+		placement.To, placement.IsEndProved = min(end.Index, run.Limit), end.Index <= run.Limit
 		return placement
 	}
 	limit := run.Limit

@@ -174,7 +174,7 @@ func drawItem[T any](random *rand.Rand, items ...T) T { return items[random.IntN
 
 // Sessions with any bounds are stored in any order, each in two parts, as takeovers and imports would.
 func TestNoOrderOfSessionsLeavesASilentHoleOrADuplicate(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range *seedCount + *seedCount/2 {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
 		camera := testCamera{gopLength: drawItem(random, 25, 25, 50, 100), hasEncoderPerSession: seed%5 == 0}
 		camera.period = camera.gopLength * drawItem(random, 0, 0, 1, 2+random.IntN(6))
@@ -185,6 +185,9 @@ func TestNoOrderOfSessionsLeavesASilentHoleOrADuplicate(t *testing.T) {
 				first -= first % camera.gopLength
 			}
 			width := drawItem(random, 100*time.Millisecond, 100*time.Millisecond, 2*time.Second, 10*time.Second)
+			if seed >= *seedCount { // The bounds are narrow enough to show adjacent frames.
+				width = drawItem(random, 5*time.Millisecond, 15*time.Millisecond, 30*time.Millisecond, 2*time.Second)
+			}
 			session := camera.openSession(random, id+1, first, first+1+random.IntN(400), width)
 			early := session
 			early.Limit = 1 + random.IntN(session.Limit)
