@@ -110,3 +110,18 @@ then needed an import, whose two listings waited 5 s each. My traces had missed 
   traced to a deadlock in a canceled dial of a camera's name. Capture nodes now log such a camera with its lane's state.
 - **55 gaps of 1 ms** were unproved joins with slow predecessors. Their timers had ended the last segment, so they reported no next keyframe; they now take it from the following segment. A dead one cannot be asked.
 - The saturated hosts' machines were refilled once, over 40 s, and failed again when all control nodes restarted. That is the planner's intended backoff.
+
+## The critical cameras' last second
+
+After the third run I took its lag of 5.4 s for an import. The next run's segments show none. The lag is that of the 45 critical cameras, whose standbys had the video and whose lag counts from before the failure:
+
+| step | s after the failure |
+| --- | --- |
+| Start of the segment that was not acknowledged | -1.0 |
+| Election | 1.50 |
+| The owners are dead | 2.06 |
+| The leader has computed 2,000 moves | 2.33 |
+| First acknowledgement: earliest, median, 95% | 3.2, 3.6, 4.1 |
+
+The last step is a commit, a view, a fence, a second commit and a write, which need about 0.4 s. The rest is the queue that the other 2,000 takeovers make at the leader. Those can wait: their candidates'
+first segments end at 3 to 4 s. So standbys are now promoted in a commit of their own, and the others follow once those have sealed, or after 0.3 s. A shorter election was rejected, because leaders had up to 60% of their CPU stolen.

@@ -60,3 +60,42 @@ Eight runs at a time, on four CPUs each:
 
 My first guess, lower tolerances, moved cameras sooner and did not lower the lag. Presumably the cameras that stay keep the link full, and the backlog of those that left must pass it too.
 So the node now reports that its uplink is the cause, and is then emptied as before. None of these runs reproduced the 7 s, so the fix is known only to restore the earlier release's times.
+
+## Stolen CPU: moving only the excess
+
+Three runs at 6,000 cameras still had 14, 82 and 44 moves in their first 80 s, where 8 are allowed. The tolerances above applied only until one camera passed 2.25 s, or was received late for 2 s. Then
+the whole node was emptied, and refilled after 30 s. In the last of those runs:
+
+- One machine with 57% stolen had waits of 2 to 3 s for 3 s, and lost all 42 cameras. Its lags above 5 s were the imports at those moves.
+- The share of the *requested* CPU time that a host steals is steady for minutes, and hardly depends on the load: 60 to 75% on the six worst machines throughout, against a median of 13%. The wait for a CPU did not show it.
+  A machine with 53% got 22 of the failed hall's cameras, like any other, and lost all 62 five seconds later. Another got standbys because it had been emptied.
+- Over 100 moves were "relief" from machines that had shed for 15 s and kept every promise.
+
+| option | verdict |
+| --- | --- |
+| Higher tolerances alone | They delay the emptying and do not make it smaller. |
+| The node reports its throughput | Rejected again: variable bitrates hide a deficit of 15%. |
+| **The growth of the delays is the measurement** | Chosen. A delay that grows by g seconds a second means that the node handles 1 - g of that camera. No new report is needed. It replaces the hashed tolerances and the state "evacuating". |
+| Measure again every 2 s | Failed in the model: a node at 80% went from 40 cameras to 4. Its backlog needs 4 s to show a move's effect, so each measurement subtracted the same deficit again. The measurements of 5 s now all refer to the demand before the first move. It keeps 13. |
+| Move at the first report above the tolerance | A starved node's reports are up to 1.4 s old, so the first after a burst shows its peak while it already catches up. In a trace, 40 cameras left just then. Two more heartbeats must confirm it. |
+| Rebalance by stolen time | Rejected: machines with 70% stolen kept up with 40 cameras for minutes, and every change of the share would move some. Stolen time only keeps cameras *from* a machine. |
+| Weight the failover by stolen time | Not enough by arithmetic: such a machine has 15% idle, and would still get 7 cameras. The time that it loses on its own cameras now counts as a queue. |
+| Refill after 2 minutes without shedding | The model's slow machine was then refilled and relieved within its 5 minutes. It is 5 minutes. |
+
+In the model, with 1,500 cameras for 5 minutes, of which 160 are on machines that lose 40% on average and up to 85% for 1 to 3 s:
+
+| | before | after |
+| --- | --- | --- |
+| Moves, four seeds | 450, 432, 670, 537 | 136, 109, 155, 150 |
+| Worst lag, s | 4.15 to 4.95 | 4.3 to 4.95 |
+| A machine with 85% of what it needs: moves | 17, 36, 24, 35 | 17, 21, 13, 17 |
+| Its worst lag, s | 3.05 to 3.3 | 3.8 to 4.05 |
+| A link that fails for 3 s in every 8: moves | 89 | 1 |
+
+The price is the lag of a steady small deficit, and such a machine keeps 45% of its cameras where 85% would fit: by the time of the move, the backlog needs 20% to drain.
+
+**Equally starved machines.** A node that sheds has explained its late heartbeats. It is dead after 2.5 s at the earliest, which costs no video because its trials start as before. If most nodes shed, no trial can help, so
+those start at 2.5 s and it is dead at 5 s. A node that sheds takes one trial at a time. That also covers the 30 trials of [the shortage of CPU](cpu-shortage.md): the new log shows that one heartbeat gap of 0.57 to 0.65 s starts them.
+
+**The import at a move.** A successor fenced at once if one poll of its predecessor had timed out, and otherwise 2.4 s after its own first keyframe. The predecessor's last segment then needs the successor's log, two
+commits and two reads, so it is certain to be late, whereas the write might have completed. A missed poll no longer counts, and the wait is 2.9 s. Waiting also for a predecessor that stores nothing changed gap causes in the simulation, so I left that.
