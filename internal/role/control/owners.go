@@ -29,8 +29,6 @@ type ownerAssigner struct {
 	nodesets *nodesetPolicy
 	members  *nodeService
 	epochs   *epochService
-
-	lateNodes map[string]lateNodeLog
 }
 
 func newPlannerState(loaded *state) *planner.State {
@@ -68,7 +66,6 @@ func (o *ownerAssigner) runPlanner() {
 			reports[name] = report
 		}
 	}
-	o.logLateNodes(reports)
 	changes, plannedAt := planner.Plan(o.planner, reports, now), o.clock.Now()
 	o.monitor.updateMedianLateShare()
 	o.monitor.updateDeviceTotals()
@@ -103,11 +100,14 @@ func (o *ownerAssigner) runPlanner() {
 		}
 	}
 	for owner, count := range trialCounts {
-		o.logger.Info("starting trials", "from", owner, "camera_count", count, "silence_ms", reports[owner].Silence.Milliseconds())
+		if count > 1 { // Each offline camera has single trials for as long as it is away.
+			o.logger.Info("starting trials", "from", owner, "camera_count", count, "report", summarizeReport(reports[owner]))
+		}
 	}
 	for key, count := range moveCounts {
 		o.metrics.cameraMoves.WithLabelValues(string(key.reason)).Add(float64(count))
-		o.logger.Info("moving cameras", "from", key.from, "reason", key.reason, "camera_count", count)
+		o.logger.Info("moving cameras", "from", key.from, "reason", key.reason, "camera_count", count,
+			"report", summarizeReport(reports[key.from]))
 	}
 }
 

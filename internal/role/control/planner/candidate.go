@@ -57,12 +57,14 @@ type search struct {
 	// isPlanned chooses by utilization and site. Otherwise the choice spreads the session setups, whose queue would
 	// lengthen the gap.
 	isPlanned bool
+	// isAdmission ignores stolen CPU time. That varies, and rebalancing would later fill each share that was left free for it.
+	isAdmission bool
 	// hasBudget reports whether a node can start another trial. It is nil for no limit.
 	hasBudget func(*State, *node) bool
 }
 
 var (
-	admissionSearch  = search{maxRank: rankDraining, isPlanned: true}
+	admissionSearch  = search{maxRank: rankDraining, isPlanned: true, isAdmission: true}
 	failoverSearch   = search{maxRank: rankDraining}
 	standbySearch    = search{maxRank: rankImpaired}
 	drainSearch      = search{maxRank: rankImpaired, isPlanned: true, hasBudget: (*State).hasDrainBudget}
@@ -139,7 +141,7 @@ func (s *State) chooseNode(c *camera, parameters search) (best *node) {
 	if best == nil || !parameters.isPlanned {
 		return best
 	}
-	return s.chooseBalanced(best, c.site, func(n *node) bool {
+	return s.chooseBalanced(best, c.site, parameters, func(n *node) bool {
 		return n.rank <= bestRank && !isExcluded(n) && n.getRankFor(c) == bestRank && hasBudget(n)
 	})
 }
@@ -149,7 +151,14 @@ func (p search) prefers(a, b *node) bool {
 	if !p.isPlanned && a.estimateSetupTime() != b.estimateSetupTime() {
 		return a.estimateSetupTime() < b.estimateSetupTime()
 	}
-	return a.scaleLoad(a.utilization) < b.scaleLoad(b.utilization)
+	return p.getLoad(a) < p.getLoad(b)
+}
+
+func (p search) getLoad(n *node) float64 {
+	if p.isAdmission {
+		return n.utilization
+	}
+	return n.scaleLoad(n.utilization)
 }
 
 // estimateSetupTime returns when the node would finish one more session setup, in setups of the median node's slot.
@@ -162,12 +171,12 @@ func (n *node) estimateSetupTime() float64 {
 
 // chooseBalanced returns, among the eligible nodes whose utilization is close to that of best, the one with the fewest
 // cameras of site, so that the nodes share the reconnect storm of one switch.
-func (s *State) chooseBalanced(best *node, site *site, isEligible func(*node) bool) *node {
-	limit, bestLoad := best.scaleLoad(best.utilization)*(1+balanceTolerance/2), site.getLoad(best)
+func (s *State) chooseBalanced(best *node, site *site, parameters search, isEligible func(*node) bool) *node {
+	limit, bestLoad := parameters.getLoad(best)*(1+balanceTolerance/2), site.getLoad(best)
 	for _, n := range s.nodes {
 		if bestLoad == 0 {
 			break
-		} else if n.scaleLoad(n.utilization) > limit {
+		} else if parameters.getLoad(n) > limit {
 			continue
 		}
 		if load := site.getLoad(n); (load < bestLoad || load == bestLoad && n.utilization < best.utilization) && isEligible(n) {

@@ -315,11 +315,12 @@ func (s *State) detectSilence() {
 		if s.isOverloaded { // A node that reads its replies too late to echo them is no worse than its successors.
 			silence = min(silence, s.now.Sub(n.report.ReceivedAt))
 		}
-		// A shortage of CPU explains a silence. Trials keep the video meanwhile, unless their nodes lack CPU too.
+		// A shortage of CPU explains a silence. Trials keep the video meanwhile, unless their nodes lack CPU too. The video
+		// that already waits for storage has that much less time.
 		if n.isShort() && isShortageShared {
 			limit, deathLimit = maxSilenceLimit, deathFactor*maxSilenceLimit
 		} else if n.isShort() {
-			deathLimit = max(deathLimit, maxSilenceLimit)
+			deathLimit = max(deathLimit, maxSilenceLimit-n.maxWait)
 		}
 		if !n.isDead && silence > deathLimit {
 			n.isDead, n.diedAt, n.isLimited = true, s.now, n.isLimited || n.isShort()

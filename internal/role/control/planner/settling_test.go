@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -176,6 +177,34 @@ func TestCamerasAvoidMachinesWhoseCPUIsStolen(t *testing.T) {
 	s.startNode(s.nodes[3])
 	s.runUntil(90)
 	assert.InDelta(t, 0.5, float64(s.countOwned(returning))/float64(s.countOwned(s.nodes[3])), 0.2)
+}
+
+func TestVaryingStolenTimeMovesNoAdmittedCamera(t *testing.T) {
+	state, reports := placeCameras(6, 0)
+	reports["capture-0"].Capture.StolenShare = 0.6
+	Plan(state, reports, toTime(1))
+	for index := range 240 {
+		camera := cluster.Camera{ID: fmt.Sprint(index), Spec: cluster.CameraSpec{BitrateMbps: 4}}
+		camera.Owner = PlaceCamera(state, &camera).Owner
+		camera.Epochs = []cluster.Epoch{{Owner: camera.Owner}}
+		state.SetCamera(&camera)
+	}
+	reports["capture-0"].Capture.StolenShare = 0
+	assert.Empty(t, Plan(state, reports, toTime(2)))
+}
+
+// The machine stalls, catches up for a moment, and then gets no CPU at all.
+func TestTrialsOfAStarvedMachineOutlastItsTimelyMoments(t *testing.T) {
+	s := newSimulation(sixNodes, 1, 30, 0, false)
+	starved := s.nodes[0]
+	starved.cores = 1.3 * starved.computeRequiredCores()
+	s.schedule(faultTime, func() { starved.stalledUntil = faultTime + 1.6 })
+	s.schedule(faultTime+8, func() { starved.stalledUntil, starved.mutedUntil = faultTime+14, faultTime+14 })
+	s.runUntil(30)
+	result := s.computeOutcome()
+	t.Logf("%+.3v, %d trials", result, s.trialCount)
+	assert.Less(t, result.otherLag, 5.0)
+	assert.Zero(t, result.otherLoss)
 }
 
 func TestReturningCameraStaysWithAnOwnerThatRedialsLate(t *testing.T) {

@@ -171,7 +171,8 @@ func (s *State) getReadyTimeout(c *camera) time.Duration {
 	switch t, session := c.trial, c.owner.sessions[c]; {
 	case isReceiveLate(session) && (t.wasSilent || c.mayHaveReturned() && !t.receivingSince.IsZero()):
 		return t.receivingSince.Sub(t.startedAt) + trialTimeout
-	case s.isStorageLate(c, session), isReceiveLate(session) && (c.owner.isLate || c.owner.isShort()):
+	// An overloaded owner is timely for moments. A new trial would lack the video of the next delay.
+	case s.isStorageLate(c, session), isReceiveLate(session) && c.owner.isLate, s.isNodeOverloaded(c.owner):
 		return maxKeyframeWait
 	default:
 		return trialTimeout
