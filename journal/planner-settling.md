@@ -95,7 +95,15 @@ In the model, with 1,500 cameras for 5 minutes, of which 160 are on machines tha
 The price is the lag of a steady small deficit, and such a machine keeps 45% of its cameras where 85% would fit: by the time of the move, the backlog needs 20% to drain.
 
 **Equally starved machines.** A node that sheds has explained its late heartbeats. It is dead after 2.5 s at the earliest, which costs no video because its trials start as before. If most nodes shed, no trial can help, so
-those start at 2.5 s and it is dead at 5 s. A node that sheds takes one trial at a time. That also covers the 30 trials of [the shortage of CPU](cpu-shortage.md): the new log shows that one heartbeat gap of 0.57 to 0.65 s starts them.
+those start at 2.5 s and it is dead at 5 s. A node that sheds takes one trial at a time. That should also cover the 30 trials of [the shortage of CPU](cpu-shortage.md): in a similar run, single heartbeat gaps of 0.57 to 0.65 s started such sets.
 
 **The import at a move.** A successor fenced at once if one poll of its predecessor had timed out, and otherwise 2.4 s after its own first keyframe. The predecessor's last segment then needs the successor's log, two
 commits and two reads, so it is certain to be late, whereas the write might have completed. A missed poll no longer counts, and the wait is 2.9 s. Waiting also for a predecessor that stores nothing changed gap causes in the simulation, so I left that.
+
+### What the run at 24,000 cameras then showed
+
+- **I had caused 200 moves a minute.** Admission also avoided machines with stolen time. That varied, so rebalancing kept filling what had been left free. Admission now ignores it. Moves in the other direction never existed, so the effect was bounded, but it took minutes.
+- One starved machine had 45 lags of 5 to 8.8 s. Its 40 trials ended during a timely moment and began again 1.3 s later, so the next delay was before the candidates' first keyframes. Trials now last until their owner has been timely for 5 s.
+  Its silence of 1.9 s also came on top of a wait of 1.3 s, so that wait now shortens the 2.5 s.
+- On one host, a former owner needed longer for its last segments than for those of the cameras that it kept. It deferred all encoding of a lost camera, and a deferred segment waits for a whole round of the encoder again, one at a time.
+  I had suspected the importer's queries, which the profile does not show. The segments up to the successor's first keyframe are now encoded at once, with the highest weight.

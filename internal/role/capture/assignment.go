@@ -79,6 +79,13 @@ func (a *assignment) findPredecessor() (name string, found bool) {
 	return a.getCamera().FindPredecessor(a.nodeName)
 }
 
+// mustStoreFrom reports whether this node has a role, or its successor awaits the segment that starts at start. That includes
+// the one with the successor's first keyframe, which two sessions time differently.
+func (a *assignment) mustStoreFrom(start clock.Time) bool {
+	move, hasMoved := a.getLostMove()
+	return a.isAssigned() || hasMoved && start.Sub(move.FirstKeyframe) < cluster.MaxTimelyDelay
+}
+
 // getLostMove returns the move by which this pipeline lost the camera, if it has not had it since.
 func (a *assignment) getLostMove() (cluster.Move, bool) {
 	camera := a.getCamera()

@@ -30,6 +30,7 @@ func (i *intake) submitSegment(entry *backlogSegment) {
 	entry.isRing = i.assignment.isAssigned() && writer.takeoverStart == 0 && !entry.isAfterFence
 	entry.isUnsynchronized = !i.wasSynchronizedAtStart && !i.hasClusterTimes() && entry.clockStepCount == 0
 	entry.sourceStart = i.sourceStart.load()
+	start := entry.Start
 	i.backlog.push(entry)
 	i.encoder.submitSegment(entry.Header, i.assignment.getCamera().Spec.BitrateMbps*1e6/8, func() time.Duration {
 		defer i.backlog.markEncoded(entry)
@@ -37,8 +38,8 @@ func (i *intake) submitSegment(entry *backlogSegment) {
 		body := i.backlog.retainBody(entry)
 		defer body.Release()
 		// A slot never waits for the spool. A node that has lost the camera, perhaps for lack of CPU, stores only the
-		// part of its video that the successor lacks.
-		if body == nil || !i.assignment.isAssigned() {
+		// part of its video that the successor lacks. A deferred segment waits for a whole round again, so that part is not deferred.
+		if body == nil || !i.assignment.mustStoreFrom(start) {
 			entry.isEncodingDeferred.Store(true)
 			return 0
 		}

@@ -192,6 +192,9 @@ func (s *supervisor) getBacklogAge(id string) time.Duration {
 	if _, isOverRate := running.intake.contract.getState(); isOverRate {
 		return 0
 	}
+	if !running.assignment.isAssigned() { // No other node has this video, whereas candidates have that of the other late cameras.
+		return maxCatchUpWeight * catchUpAge
+	}
 	return running.local.getRecordNodeWait(s.env.Clock.Now())
 }
 
