@@ -20,4 +20,4 @@ Loopback hides the cost of those bytes, and one host cannot carry twelve racks a
 
 The comparison is no experimental control: the other run had older code, more stolen CPU and harsher faults. It shows only that parity adds nothing that stands out. The median machine ran 0.73 cores of calibrated work and 0.53 of other work, and sent 1,400 Mbit/s against 1,270.
 
-Four targets were missed. Alerts under the named failures took up to 807 ms, and the lag 2.25 s; the slowest machine of nearly every phase is the one with 62% stolen. During the rack's failure the slowest 1% of playbacks started after 768 ms (500). One process grew by 199 MiB (128).
+Four targets were missed. Alerts under the named failures took up to 807 ms, and the lag 2.25 s; the slowest machine of nearly every phase is the one with 62% stolen. During the rack's failure the slowest 1% of playbacks started after 768 ms (500), but without a fault after 1,190 ms, so that is not from decoding. One process grew by 199 MiB (128).
