@@ -10,6 +10,7 @@ import (
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/segment"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 )
 
 // congestSessions delays, discards and closes each node's session independently for duration.
@@ -43,20 +44,40 @@ func (c *testCluster) waitForOwnersVideo() {
 func TestGapsOfACongestedCameraKeepItsCauseAcrossMoves(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64, random *rand.Rand) {
 		c, nodes := startRandomCluster(t, seed, random, ordinaryCamera)
-		reasons := []cluster.MoveReason{cluster.MoveDrain, cluster.MoveDrain}
+		reasons := []cluster.MoveReason{cluster.MoveDrain}
 		if seed%2 == 1 {
 			c.arePeersLate.Store(true)
-			reasons = []cluster.MoveReason{drawItem(random, cluster.MoveOwnerFailing, cluster.MoveDrain), cluster.MoveReceiveLate}
+			reasons = append(reasons, cluster.MoveReceiveLate, cluster.MoveOwnerFailing)
 		}
 		c.congestSessions(random, nodes, 20*time.Second)
-		for index, next := range nodes[2:] {
+		for range 2 {
 			time.Sleep(drawDuration(random, 8*time.Second))
 			c.waitForOwnersVideo()
-			c.replaceOwner(next, c.runTrial(next, reasons[index], time.Minute))
+			next := c.drawOtherNode(random, nodes)
+			c.replaceOwner(next, c.runTrial(next, drawItem(random, reasons...), time.Minute))
 		}
 		time.Sleep(40 * time.Second)
 		c.requireValidLog()
 		c.requireNoGapBlamedOnANode()
+	})
+}
+
+// The camera stalls its first two sessions from 8 s on, and is drained twice before a successor has stored video.
+func TestStallKeepsItsCauseAcrossTwoQuickDrains(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(8200 * time.Millisecond)
+		nodes[0].receiveDelay.Store(int64(time.Minute))
+		nodes[1].receiveDelay.Store(int64(time.Minute))
+		c.moveCamera("capture-1", "", cluster.Move{Reason: cluster.MoveDrain})
+		time.Sleep(500 * time.Millisecond)
+		c.moveCamera("capture-2", "", cluster.Move{Reason: cluster.MoveDrain})
+		time.Sleep(20 * time.Second)
+		require.Len(t, c.listGaps(), 1)
+		knownbug.ExpectFailure(t, "camera-fault-blamed-on-cluster", func(t knownbug.T) {
+			require.NotEqual(t, cluster.CauseCaptureFailover, c.listGaps()[0].Cause)
+		})
 	})
 }
 
