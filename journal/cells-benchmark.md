@@ -61,7 +61,7 @@ served the hub. It missed the target for memory: a process grew by 144 MiB again
 - The hub's surviving gateway grew its goroutine stacks from 3 to 33 MiB during the centre's loss. Every write kept a call to each dead member of the event group for 10 s, which grows with the rate of events. Now at most 128 do.
 
 **Two dead gateways.** With two gateways in each centre, a client waited 0.6 s for its own and 0.6 s for the next. An output polled the gateway that delivered for 1 s, and then all others for another. A rehearsal reproduced the
-2.1 s at the webhook. The timeouts now overlap, which by their sums leaves 0.85 s and 1.5 s. Only `StreamAlerts`, which follows two gateways, loses no time at all.
+2.1 s at the webhook. The timeouts now overlap, which by their sums leaves 0.85 s and 1.5 s. [The second large run](second-run-with-100-cells.md#why-the-last-were-last) confirms both.
 
 **A backlog that spans 72 hours of the index.** The injected alerts have new positions, so one run used a patched build: it wrote 25,000 alerts of three sources to the cell's stores with positions over 72 hours, and rewound the hub's cursor by 73 hours at the heal.
 With 3 cells on 8 CPUs, the hub had all of them after 127 s, where the rate allows 125. Live alerts, also those of the same cell, took at most 21 ms more at the feed and 19 ms at the webhook. So the old positions cost nothing that shows.

@@ -4,3 +4,60 @@
 
 In [the first run](run-with-100-cells.md), two cells shared a host, and 12 cells on starved hosts broke the promises. With a host for each cell, a planner that no longer moves cameras between equally starved machines, and clients that
 try dead gateways in parallel, is the run valid, and does the hub stay within 200 ms of its cells? One host carries about 15 cells. A cell needs 1.9 cores and hosts lose up to 60%, so each gets 6.
+
+## The answer
+
+**No promise was broken and every target of the scenario was met, but the run is invalid by a fault of the benchmark.** It was one run of 190 s on 108 virtual machines (7fb8910d, seed 30137, 77 core-hours). All 100 cells and 24,000 cameras were real processes,
+with simulated cameras of about 0.1 Mbit/s and a tenth of the calibrated work. None of 28 million frames was lost outside the ten failed machines' gaps of at most 3.0 s, none of 41,575 intrusions was missed, and the hub's list, consumers and webhook had every alert.
+
+The scenario publishes 5,000 old alerts in one cell from 30 to 50 s, and a machine of that cell loses power at 35 s. The benchmark sent them all to the first gateway, which is on that machine in one run of three. So the backlog ended at about 1,250 alerts.
+Each batch now goes to a gateway without a fault, and the scenario is unchanged.
+
+## Where the time goes
+
+In ms, with the limits and columns of [the first run](run-with-100-cells.md#where-the-time-goes).
+
+| phase | limit | p50 | p99 | half of the machines | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Alert in its cell | 101 | 31 | 170 | 147 | 182 | 954 |
+| of which sampling | 100 | 4 | 114 | 112 | 116 | 803 |
+| analysis | 1 | 18 | 74 | 34 | 85 | 490 |
+| delivery to the first console | 0 | 2 | 16 | 7 | 21 | 106 |
+| Segment, from its end | 206 | 360 | 474 | 448 | 490 | 1,357 |
+| Failover: node reported down | 2,000 | 1,229 | 2,928 | 1,555 | 2,363 | 2,928 |
+| first acknowledgement | 4,206 | 2,752 | 3,917 | 2,983 | 3,946 | 3,996 |
+
+| the time of a cell's host | half | 90% | most |
+| --- | --- | --- | --- |
+| Computing, % | 29 | 35 | 43 |
+| Stolen, % | 6 | 28 | 52 |
+| Stolen in its worst 10 s, % | 19 | 53 | 68 |
+| Waiting for a disk, % | 2 | 2 | 3 |
+
+The cells' nodes used 153 cores, the simulators 21, the checkers 18 and the hub 4.0 (a gateway at most 232 MiB). The last machines of the alerts and segments are all in the cell whose host lost 52%; its worst alert took 1.1 s and its worst lag was 3.6 s.
+
+At the hub, after the cell's first console and without the link's 20 ms, as p50, p99 and maximum. The limit is about 1 ms.
+
+| during | alerts | first of four consumers | slowest | webhook |
+| --- | --- | --- | --- | --- |
+| Steady load | 4,815 | 9, 46, 167 | 11, 50, 170 | 11, 48, 168 |
+| 40 cells cut | 5,220 | 9, 47, 154 | 14, 58, 159 | 13, 61, 159 |
+| The wave, and the centre's loss a second later | 2,360 | 13, 57, 109 | 632, 1,215, 1,431 | 745, 2,389, 2,418 |
+| The centre is down, and the 40 return | 6,621 | 10, 50, 231 | 12, 58, 237 | 11, 61, 231 |
+| 20 exports | 4,082 | 9, 41, 162 | 11, 46, 170 | 11, 45, 171 |
+
+Half of the 40 were connected 1.0 s after the heal and the last after 4.1 s. They had caught up after 23 and 35 s. Outside the centre's loss, one alert took over 200 ms, from that starved cell. The first run's 1.8 s beside exports did not recur, so it was
+probably one of its starved hosts.
+
+## Why the last were last
+
+The two gateways that survived delivered the wave of 1,400 alerts in 250 ms, and none of their consumers' alerts is in the tail. The rest is one gateway's shortage followed by a failover:
+
+| part | consumer of that gateway | consumer of the other lost gateway | webhook |
+| --- | --- | --- | --- |
+| Behind when the centre failed | 0.5 s | 0 | 0.9 s |
+| Noticing the failure and resuming | 0.89 s, past two dead gateways | 0.61 s | 1.53 s |
+| The replay | 0.12 s | 0.01 s | 0.06 s |
+
+That gateway's host had half of its CPU time stolen and 5% idle during the wave, and it also delivered the webhook. The failovers take what their timeouts add up to (0.85, 0.6 and 1.5 s), where the first run's took 1.2 and 2.1 s in all.
+A client that must not wait for them follows a gateway in each centre, and gets about the first column. `StreamAlerts` follows two, but knows no centres, so both can be in the lost one. A webhook has one sender, and a shorter timeout would change senders on every pause of a busy gateway.

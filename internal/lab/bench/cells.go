@@ -271,14 +271,13 @@ func (t *timeline) performCellFault(ctx context.Context, step scenario.Step) err
 	return nil
 }
 
-// storeOldAlerts publishes the step's alerts evenly over its duration, through the first gateway.
+// storeOldAlerts publishes the step's alerts evenly over its duration. Another step may stop a gateway meanwhile.
 func (t *timeline) storeOldAlerts(ctx context.Context, step scenario.Step) error {
-	gateway := t.listCandidates(scenario.NodeSelector{Role: cluster.RoleGateway})[0]
 	interval := scenario.BacklogSpan / time.Duration(step.Count)
 	start := clock.FromStd(t.schedule.getClusterStart()).Add(-scenario.BacklogSpan - time.Minute)
 	for first := 0; first < step.Count; first += backlogBatchSize {
 		t.schedule.sleepUntil(ctx, step.At+step.Duration*time.Duration(first)/time.Duration(step.Count))
-		if err := t.injectFault(ctx, gateway, cell.AlertFault, cell.OldAlerts{
+		if err := t.injectFault(ctx, t.selectHealthiestNode(cluster.RoleGateway), cell.AlertFault, cell.OldAlerts{
 			Count: min(backlogBatchSize, step.Count-first), Start: start.Add(time.Duration(first) * interval), Interval: interval,
 		}); err != nil {
 			return err

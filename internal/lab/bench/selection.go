@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/faircam/faircam/internal/cli/launcher"
+	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/lab/scenario"
 )
 
@@ -63,6 +64,16 @@ func (t *timeline) selectNodes(ctx context.Context, step scenario.Step) ([]*laun
 		t.activeFaultCounts[member]++
 	}
 	return nodes, nil
+}
+
+// selectHealthiestNode returns the first node of role with the fewest faults, which count from preparationTime before
+// their start.
+func (t *timeline) selectHealthiestNode(role cluster.Role) *launcher.Node {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.MinFunc(t.listCandidates(scenario.NodeSelector{Role: role}), func(a, b *launcher.Node) int {
+		return t.activeFaultCounts[a] - t.activeFaultCounts[b]
+	})
 }
 
 // scoreNodes returns each node's score by name. The highest is chosen.
