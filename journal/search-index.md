@@ -67,3 +67,12 @@ recording lag was 1,309 to 1,316 ms, and 1,304 to 1,327 without. That index was 
 ## A bug that a test found
 
 A thumbnail request for the year 9999 made a record node list hourly files until the time overflowed, which never ended and exhausted the memory. The loop now counts periods.
+
+## Files that grow for a day
+
+The benchmark wrote each file in one piece. A real one gets 3 kB every 30 s of writeback, between other cameras' files. Replaying that on ext4 gave **1,969 extents** a file. On this virtual SSD a cold read took 22 ms. A hard disk would seek for each, which by arithmetic is 16 s
+for a camera-day. Reserving space in doubling steps of up to 1 MiB leaves 7 to 13 extents, and 15 ms.
+
+My first version counted every file at its reserved size. On a small disk one step then jumped over the margin in which eviction works, and appends were refused; the eviction test found that. A step is now reserved only while the index is below 80% of its limit.
+
+Rounds of one, two and four days read up to three times what a busy camera's page needs, and took four rounds for a quiet one. The second round is now sized by the first one's matches.

@@ -81,3 +81,30 @@ three quarters of the reservation.
 
 My first try, a flat 85%, admitted 33 on the slower host. That showed a second fault: the model's timing varied from 14 to 18 ms between starts, and included the scaling that the capture node's share already counts. It is now the fastest
 of up to 24 runs on a mosaic. The faster host then admits 44 and 47, with alerts within 1.7 s.
+
+## A third attempt: wakeups, and the model's graph
+
+A profile by system call showed four wakeups for each call to a companion instead of two. On a Unix socket, a read wakes the peer for its freed send buffer, whether that blocks in `read` or waits in `epoll`. A picture also arrived in ten parts. My earlier
+conclusion that shared memory could gain only the 2% of copying had missed both. Headers now go through a pipe each way, and payloads through a memory file. The companion's timer slack is 1 s.
+
+Three alternating runs on an idle Zen 3 host, in cameras a core:
+
+| scene | one socket | pipes and shared memory |
+| --- | --- | --- |
+| Typical | 21.3, 21.2, 20.9 | 22.1, 22.5, 22.9 |
+| Empty | 88.5, 95.2, 98.9 | 100.4, 99.2, 103.6 |
+| Crowded | 10.8, 11.1, 11.1 | 11.6, 11.7, 11.8 |
+
+The other changes were timed by themselves, on a busy Zen 4 host:
+
+| change | gain | decision |
+| --- | --- | --- |
+| YOLOX's first slices and convolution as one 6x6 convolution | 3 to 5% of the model | Kept. A companion starts 0.1 s later, because it compares both graphs. |
+| The input's floats written in pairs | 0.23 to 0.12 ms for 416x224 | Kept |
+| Saving the optimized graph, and loading it with the runtime's own fused SiLU | 3% of the model on small crops with cold caches, none on large ones | Not kept: it needs a temporary file |
+| SiLU as a custom operator in AVX2 assembly | None; 6% slower on 64x96 | Not kept. `Sigmoid` and `Mul` are a quarter of the model, and I expected to save most of that. The fused kernel took 85% of `Sigmoid`'s time, and 104 callbacks into Go cost what `Mul` had. |
+| Scaling in two passes of four pixels a word; color conversion by tables | None | Not kept |
+
+**What stands in the way** of 25 on every host: libavcodec is 45% of the typical scene's time, the model's runtime 25%, all our Go code 18% and the kernel 7%. In a running node a crop costs 1.25 ms plus 112 ns a pixel, and a camera sends 3.5 a second.
+So packing five cameras' crops into one input could save at most 3.5 ms of 44. It was not built. At this density a crop would wait 50 ms for the others, and its result would depend on another camera's pixels beside it, while the count of false alerts already
+turns on such accidents.
