@@ -73,3 +73,16 @@ func TestCopyFindsOnlyAStillPersonAfterAChangeOfLighting(t *testing.T) {
 		knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Len(t, detections, 1, name) })
 	}
 }
+
+func TestCopyFindsAStillPersonWhereATrainHasLeft(t *testing.T) {
+	copied := mediatest.Scene{Light: func(point image.Point, luma float64) float64 {
+		if point.In(image.Rect(0, 200, 640, 300)) {
+			return 30
+		}
+		return luma
+	}}.Render(nil)
+	require.Empty(t, detectWithCopy(copied, mediatest.Scene{}.Render(nil)))
+	require.Len(t, detectWithCopy(copied, mediatest.Scene{Objects: []image.Rectangle{image.Rect(300, 100, 324, 170)}}.Render(nil)), 1)
+	detections := detectWithCopy(copied, mediatest.Scene{Objects: []image.Rectangle{image.Rect(300, 220, 324, 290)}}.Render(nil))
+	knownbug.ExpectFailure(t, "still-person-after-crash", func(t knownbug.T) { require.Len(t, detections, 1) })
+}

@@ -149,6 +149,18 @@ func TestSuccessorFindsAStillPersonInFrontOfAnAbsorbedTrain(t *testing.T) {
 	successor.requireOnlyPersonEntry(t)
 }
 
+func TestLateBackgroundWithoutTheTrainHidesNoWalker(t *testing.T) {
+	t.Parallel()
+	predecessor, successor := newPlatform(false), newPlatform(false)
+	predecessor.observeTrain(2, 640, image.Rectangle{})
+	successor.observeTrain(20, 0, image.Rectangle{})
+	successor.analyzer.ImportBackground(predecessor.analyzer.ExportBackground())
+	for index := range 6 {
+		successor.observeTrain(1, 0, personBeforeTrain.Add(image.Pt(12*index, 0)))
+	}
+	knownbug.ExpectFailure(t, "train-hides-person", func(t knownbug.T) { successor.requireOnlyPersonEntry(t) })
+}
+
 func TestAbsorbedTrainThatStartsSlowlyRaisesNoAlert(t *testing.T) {
 	t.Parallel()
 	p := newPlatform(false)

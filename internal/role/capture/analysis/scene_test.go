@@ -17,7 +17,9 @@ import (
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/cluster/rpc"
+	"github.com/faircam/faircam/internal/detector"
 	"github.com/faircam/faircam/internal/eventlog"
+	"github.com/faircam/faircam/internal/testutil/knownbug"
 	"github.com/faircam/faircam/internal/testutil/mediatest"
 )
 
@@ -75,6 +77,40 @@ func TestCopyFollowsADriftingCamera(t *testing.T) {
 	for _, drift := range []int{0, 4} {
 		owner.analyzePictures(1, mediatest.Scene{Shift: image.Pt(drift, 0)})
 		owner.waitForCurrentCopy()
+	}
+}
+
+func TestNewOwnerAlertsOnAbsorbedPersonAtRearming(t *testing.T) {
+	t.Parallel()
+	emitPictures := func(lane *testLane, duration time.Duration, scene mediatest.Scene) {
+		picture := detector.NewPicture(image.Pt(128, 72))
+		scene.Render(nil).ScaleInto(picture)
+		for range duration / slotDuration {
+			lane.captureTime = lane.captureTime.Add(slotDuration)
+			lane.pictures.Emit(lane.captureTime, picture, false)
+		}
+	}
+	for _, hasCrashed := range []bool{false, true} {
+		c := newTestCluster(t, 0)
+		owner := c.openLane(c.startDispatcher("owner"), "camera", cluster.DetectorMotion)
+		emitPictures(owner, time.Second, mediatest.Scene{})
+		emitPictures(owner, 5*time.Minute+10*time.Second, occupiedScene)
+		owner.waitForCurrentCopy()
+		successor := owner.openSuccessor(hasCrashed)
+		emitPictures(successor, slotDuration, occupiedScene)
+		c.waitUntil(func() bool {
+			successor.dispatcher.mutex.Lock()
+			defer successor.dispatcher.mutex.Unlock()
+			return successor.sceneCopy.isInherited && successor.alerts.isPublisher
+		})
+		emitPictures(successor, 5*time.Second, occupiedScene)
+		require.Empty(t, successor.tracker.ListEnteredTracks(), "the move alone repeats no alert")
+
+		camera := successor.camera
+		camera.DisarmedUntil = map[int]clock.Time{0: successor.captureTime.Add(3 * time.Second)}
+		successor.Update(camera)
+		emitPictures(successor, 5*time.Second, occupiedScene)
+		knownbug.ExpectFailure(t, "still-person-at-rearming", func(t knownbug.T) { require.NotEmpty(t, successor.tracker.ListEnteredTracks()) })
 	}
 }
 
