@@ -81,7 +81,7 @@ func (c *Command) validateFlags() error {
 		if count < 1 || count > maxCameraCount {
 			return fmt.Errorf("--cameras has %d: use 1 to %d", count, maxCameraCount)
 		}
-		if _, err := c.findDiskQuota(count); err != nil {
+		if err := c.checkFreeSpace(count); err != nil {
 			return err
 		}
 	}

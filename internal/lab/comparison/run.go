@@ -88,9 +88,8 @@ func (c *Command) runVariant(ctx context.Context, candidate variant, seed uint64
 		return err
 	}
 	defer source.Close()
-	setup := runSetup{cameras: source.ListCameras(), isAnalyzed: measured.isAnalyzed}
-	if setup.diskQuota, err = c.findDiskQuota(measured.cameraCount); err != nil {
-		return err
+	setup := runSetup{
+		cameras: source.ListCameras(), diskQuota: c.computeDiskQuota(measured.cameraCount), isAnalyzed: measured.isAnalyzed,
 	}
 	if setup.directory, err = os.MkdirTemp(c.DataDir, "faircam-compare-"); err != nil {
 		return err

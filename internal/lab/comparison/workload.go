@@ -67,18 +67,22 @@ func computeVideoSize(cameraCount int, duration time.Duration) float64 {
 	return float64(cameraCount) * meanBitrateMbps * 1e6 / 8 * duration.Seconds()
 }
 
-// findDiskQuota returns all free space. Volumes are a share of the quota, so with one that only holds the run, each record
-// node would close a volume every second, which it does every few minutes on a real disk.
-func (c *Command) findDiskQuota(cameraCount int) (int64, error) {
+// computeDiskQuota returns a quota under which faircam keeps two copies of the whole run, as MediaMTX keeps its one.
+func (c *Command) computeDiskQuota(cameraCount int) int64 {
+	return int64(max(2*computeVideoSize(cameraCount, c.WarmUp+c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare,
+		minDiskQuota))
+}
+
+func (c *Command) checkFreeSpace(cameraCount int) error {
 	space, err := vfs.OS{}.GetSpace(c.DataDir)
 	if err != nil {
-		return 0, fmt.Errorf("--data-dir: %w", err)
+		return fmt.Errorf("--data-dir: %w", err)
 	}
-	required := max(minDiskQuota, computeVideoSize(cameraCount, connectTimeout+c.WarmUp+c.Duration+flushDelay),
-		2*computeVideoSize(cameraCount, c.WarmUp+c.Duration+flushDelay)*quotaMargin/launcher.RecordQuotaShare)
+	required := max(c.computeDiskQuota(cameraCount),
+		int64(computeVideoSize(cameraCount, connectTimeout+c.WarmUp+c.Duration+flushDelay)))
 	if available := node.ByteSize(space.AvailableBytes); available < node.ByteSize(required) {
-		return 0, fmt.Errorf("--data-dir %s has %s free and %d cameras need %s: lower --cameras, --duration or --warm-up",
+		return fmt.Errorf("--data-dir %s has %s free and %d cameras need %s: lower --cameras, --duration or --warm-up",
 			c.DataDir, available, cameraCount, node.ByteSize(required))
 	}
-	return space.AvailableBytes, nil
+	return nil
 }
