@@ -8,6 +8,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Costs after 400 days](aging.md)
 - [Baseline](baseline.md)
 - [Costs that grow with the cluster](cluster-size.md)
+- [Figures beyond the manual's](further-figures.md)
 - [Full-size runs with the five mechanisms](full-size-runs.md)
 - [Scenario runs that had failed without a trace](idle-host-runs.md)
 - [6,000 cameras on one machine](metro-local.md)

@@ -136,3 +136,14 @@ Trimming the pool every second while it grows gave 243 and 189 MiB against 255 a
 host's CPUs, and alerts were slow before the storm. The machine is full from second 26 to 34. Scaled from the table above, those 9 s hold 120 core-seconds of setups and encoding, 35 of detection and 117 of everything else, half of it in the simulator,
 the checker and its reads. The backlog drains with the 11 cores that are left, so each 12 core-seconds saved take about 1 s off the lag. The largest items are the allocation of tmpfs pages for volumes (6), gap queries (8), the spool (5) and
 page faults (4).
+
+## With slabs
+
+[Slabs and shared keyframes](buffer-memory.md#slabs-instead-of-size-classes) halve the memory that a storm must fault in. Full size on tmpfs, alternating on an idle host:
+
+| build | worst lag, s | RSS growth, MiB | worst alert, s | passed |
+| --- | --- | --- | --- | --- |
+| `5494a383` | 3.9, 3.9, 3.8 | 473, 561, 554 | 1.1 | 1 of 3 |
+| `aeda7441` | 3.0, 2.7, 3.3 | 309, 292, 369 | 1.1 | 3 of 3 |
+
+The older build's lag is lower than in the runs above too, so this host was faster or calmer. The targets of 2 s and 500 ms are still missed; the worst alerts wait 970 ms for a sample, as at the floor of one a second.

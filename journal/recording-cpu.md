@@ -321,3 +321,53 @@ Three converged machines at `3cfcdbf0`, before the scan and the longer commit in
 
 What remains above twice the limit is in the table's lower half: sending, wakeups, messages and per-frame bookkeeping, none of whose parts exceeds 5%. The largest step left would be to acknowledge without the announcement, which is half of the messages and would allow reads at every fourth tick, for an
 estimated 12%. Readers would then have to complete a segment that they find on one node only.
+
+## Why the gains had not shown, and where it stops
+
+**The measurement was the cause.** A profile of the nodes during `compare` itself showed record nodes spending a fifth of their time on eviction, watermarks and new volumes, or 6% of the total, because the quota held the measurement but not the warm-up. The first 15 s of a
+cluster also have one-off work of about 5%: the heap's collapse, the views after the disks' measurement, and the search index's files. The quota now covers the run. With `--warm-up 15s` and [the slabs](buffer-memory.md#slabs-instead-of-size-classes), a converged machine took 0.33 times `bb87e2b` instead of 0.39.
+
+**Wrong guess:** that a quota of the whole disk would stop the young store's frequent small volumes (2%). Their size follows the used space. The commit was reverted.
+
+**CRC32C is slow on cold bytes.** The local copy's check took 2.6 to 2.9% of a converged machine, and the writer's pass over the same bytes 0.9. `hash/crc32` reads three interleaved streams, which the CPU does not prefetch. µs for 500 kB, on a busy Zen 4 VM:
+
+| pass | in the level 2 cache | in level 3 | in memory |
+| --- | --- | --- | --- |
+| CRC32C | 25 | 31 | 111 to 205 |
+| CRC32C after loading each block of 28 kB in order | 33 | 32 | 58 to 73 |
+| HighwayHash | 46 | 44 | 49 |
+| A copy | 13 | 13 | 55 |
+| AES-GCM | 154 | 160 | 159 |
+
+So the local copy is now checked by its digest, like any other, which took its handling from 3.4 to 2.1% of the profile. `ComputeChecksum` loads its blocks first, for the bytes of disk reads. Whole runs resolve neither change.
+
+| alternating on an idle host, µs or cameras per core | `bb87e2b` / now, converged | faircam / MediaMTX / tuned |
+| --- | --- | --- |
+| `645946dc`, `--warm-up 15s --duration 6s` | 7,430 / 2,545; 8,958 / 2,708; 8,215 / 3,797 | 456 / 127 / 209; 525 / 223 / 237; 292 / 198 / 228 |
+| `97052343`, `--warm-up 20s --duration 8s` | 7,274 / 2,380; 8,424 / 2,822; 9,352 / 3,097; failed / 3,433 | 480 / 168 / 231; 350 / 176 / 203; 478 / 187 / 218; 376 / 220 / 259 |
+
+In the first row's third round the VM waited 400 s for its host's CPUs. In the second row's fourth the disk saturated: `bb87e2b` lost 119 cameras, and this build lagged by 6 s. Both targets remain missed.
+
+**What the rest is spent on,** in percent of a converged process, at about 2,400 µs or four times the limit. The profile is of `d9f41ed6` on a busy host, and still has some of the start's work.
+
+| part | % |
+| --- | --- |
+| Passes over the bytes: the kernel's copies and page clearing 8, copies in user space 5, AES-GCM 4.5, HighwayHash 4, CRC32C 4.5, the start code scan 1 | 27 |
+| Work for each packet, frame and read of 80 streams, on cold state | 16 |
+| The scheduler and the monitor thread, which has 56% of the context switches; stack growth; collection | 14 |
+| Replication's messages and TCP, of which announcements are about 3.5 | 13 |
+| Events, positions of alerts and the search index | 11 |
+| Commits and indexes | 4 |
+| Detection and tracking | 5 |
+| Supervision, heartbeats and the start's work | 10 |
+
+With main streams alone the passes are 38%, or about 800 µs on the idle host. 3.5 times MediaMTX would leave 700 for TCP, the disks, parsing and the twelve processes' wakeups, which take 1,300.
+
+| not built | at most | why |
+| --- | --- | --- |
+| Acknowledging without the announcement | 4.5% | The estimate of 12% counted reads at every fourth tick, but those save ten wakeups a second for each record node, or under 1%. Rule 8 of the storage design rests on the announcement. |
+| A timer slack of 4 ms | 4% | Alerts are within 4 ms of their allowance. A slack for the monitor thread alone would pass to the threads that it starts. |
+| Copying the positions of alerts half as often | 2% | More alerts would repeat after a crash. |
+| One buffer for an open segment | 2% | It would undo the sharing of keyframes. |
+
+All four together would reach about 0.29.
