@@ -26,7 +26,7 @@ const (
 	maxJournalWindowCount = 3
 	minJournalAge         = time.Minute
 	// encodePassBytes of each row are computed from one sweep of the journal.
-	encodePassBytes = 16 * coded.ChunkSize
+	encodePassBytes = 8 * coded.ChunkSize
 	// maxPendingChunkCount bounds the chunks of the local row that are not yet durable.
 	maxPendingChunkCount = 8
 )
@@ -165,8 +165,9 @@ func (r *Repairer) storeStripe(ctx context.Context, manifest *parity.Manifest, a
 			r.Counters.EncodedBytes.Add(manifest.SumDataBytes())
 		}
 	}()
-	passBytes := parity.RowCount * int(min(encodePassBytes, manifest.RowBytes))
-	r.rowBuffer = slices.Grow(r.rowBuffer[:0], passBytes)[:passBytes]
+	if r.rowBuffer == nil {
+		r.rowBuffer = make([]byte, parity.RowCount*encodePassBytes)
+	}
 	for offset := int64(0); offset < manifest.RowBytes; offset += encodePassBytes {
 		size := min(encodePassBytes, manifest.RowBytes-offset)
 		rows := [parity.RowCount][]byte{r.rowBuffer[:size], r.rowBuffer[size:][:size]}

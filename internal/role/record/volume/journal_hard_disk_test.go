@@ -27,7 +27,7 @@ func (l *feedLoad) replaceJournal(journal Journal) (segmentCount int64) {
 	rand.Shuffle(len(entries), func(a, b int) { entries[a], entries[b] = entries[b], entries[a] })
 	var rows errgroup.Group
 	rows.SetLimit(16)
-	for pass := range slices.Chunk(entries, 10*(16<<20)/feedSegmentBytes) {
+	for pass := range slices.Chunk(entries, 10*(8<<20)/feedSegmentBytes) {
 		sweep := Sweep{IsEncoding: true, Deadline: time.Now().Add(time.Hour), IsNeeded: isAlwaysNeeded}
 		for _, entry := range pass {
 			sweep.Ranges = append(sweep.Ranges, SequenceRange{entry.Camera, entry.Epoch, entry.Sequence, entry.Sequence + 1})

@@ -76,6 +76,9 @@ type sweepRead struct {
 func (s *Store) RunSweep(ctx context.Context, sweep Sweep) {
 	volumesByDisk, extentsByVolume := s.planSweep(sweep.Ranges)
 	maxReadBytes := int64(min(max(sweepBufferBytes/max(len(volumesByDisk), 1), minSweepReadBytes), maxSweepReadBytes))
+	if sweep.IsEncoding { // It runs on every encoder after every window, and its segments are rarely adjacent.
+		maxReadBytes = minSweepReadBytes
+	}
 	var tasks sync.WaitGroup
 	for d, volumes := range volumesByDisk {
 		reads := make(chan sweepRead)
