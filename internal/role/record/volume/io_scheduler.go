@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/faircam/faircam/internal/base/bufferpool"
 	"github.com/faircam/faircam/internal/base/fairqueue"
 )
 
@@ -65,7 +66,7 @@ func newIOScheduler(policy fairqueue.Policy, isLiveBehind func() bool) *ioSchedu
 }
 
 // runScheduled runs an operation of size bytes in a slot of the scheduler. It returns when ctx ends even if
-// the disk is hung; the operation then keeps its slot, which bounds the blocked threads.
+// the disk is hung; the operation then keeps its slot, which bounds the blocked threads, and its buffer is released later.
 func runScheduled[T any](ctx context.Context, g *ioScheduler, class ioClass, camera string, size int64,
 	operation func() (T, error)) (T, error) {
 	var result, zero T
@@ -87,6 +88,12 @@ func runScheduled[T any](ctx context.Context, g *ioScheduler, class ioClass, cam
 	case <-finished:
 		return result, err
 	case <-ctx.Done():
+		go func() {
+			<-finished
+			if buffer, isBuffer := any(result).(*bufferpool.Buffer); isBuffer {
+				buffer.Release()
+			}
+		}()
 		return zero, ctx.Err()
 	}
 }
