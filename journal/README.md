@@ -22,6 +22,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Runs on separate machines](separate-machines.md)
 - [The third run at 6,000 cameras](third-run-at-6000-cameras.md)
 - [The fourth run at 6,000 cameras](fourth-run-at-6000-cameras.md)
+- [The fifth run at 6,000 cameras](fifth-run-at-6000-cameras.md)
 - [The load that breaks a converged machine](breaking-point.md)
 - [Where the time goes at 6,000 cameras](time-at-6000-cameras.md)
 
