@@ -13,6 +13,8 @@ import (
 type layout struct {
 	*placement.Topology
 	recordSubsets map[string][]placement.Member
+	// diskBytes is the capacity of the record nodes that are not leaving.
+	diskBytes int64
 	// permanentLimits is the result of computePermanentLimits under permanentRetention, or nil.
 	permanentLimits    placement.Limits
 	permanentRetention time.Duration
@@ -21,6 +23,11 @@ type layout struct {
 func (s *stateStore) getLayout() *layout {
 	if s.layout == nil {
 		s.layout = &layout{Topology: placement.NewTopology(maps.Clone(s.nodes)), recordSubsets: map[string][]placement.Member{}}
+		for _, node := range s.layout.ListNodes(cluster.RoleRecord) {
+			if !node.IsLeaving() {
+				s.layout.diskBytes += node.Capacity.DiskBytes
+			}
+		}
 	}
 	return s.layout
 }

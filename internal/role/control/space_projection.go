@@ -102,17 +102,7 @@ func (p *spaceProjection) computePeakBytesAtRates(rates placement.StoredRates, c
 
 // computePeakShare returns computePeakBytes as a share of all current disks.
 func (e *spaceEstimator) computePeakShare(demand placement.Demand) float64 {
-	return e.diskSpace.projection.computePeakBytes(demand) / float64(max(e.sumDiskBytes(), 1))
-}
-
-// sumDiskBytes returns the capacity of the record nodes that are not leaving.
-func (e *spaceEstimator) sumDiskBytes() (capacityBytes int64) {
-	for _, node := range e.store.getLayout().ListNodes(cluster.RoleRecord) {
-		if !node.IsLeaving() {
-			capacityBytes += node.Capacity.DiskBytes
-		}
-	}
-	return capacityBytes
+	return e.diskSpace.projection.computePeakBytes(demand) / float64(max(e.store.getLayout().diskBytes, 1))
 }
 
 // hasRetention reports whether any camera has a retention while the cluster's is clusterRetention.
@@ -144,7 +134,7 @@ func (e *spaceEstimator) updateDiskSpace() {
 
 // estimateShortage returns by how much the stored video and the admitted cameras would exceed the disks under retention.
 func (e *spaceEstimator) estimateShortage(retention time.Duration) float64 {
-	capacityBytes := e.sumDiskBytes()
+	capacityBytes := e.store.getLayout().diskBytes
 	if !e.hasRetention(retention) || capacityBytes == 0 {
 		return 0
 	}

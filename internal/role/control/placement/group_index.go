@@ -10,6 +10,8 @@ type groupIndex struct {
 	topology *Topology
 	byKey    map[groupKey]*sizedGroup
 	usable   []*sizedGroup
+	// listBuffer is reused by Load.listGroups.
+	listBuffer []groupKey
 }
 
 type sizedGroup struct {

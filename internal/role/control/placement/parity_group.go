@@ -80,11 +80,13 @@ func (l *Load) computeGroupCount(topology *Topology, ownRetention, clusterRetent
 }
 
 // listGroups returns up to count usable groups of a retention that have no row on a failing node, the largest first.
+// The result is valid until the next call.
 func (l *Load) listGroups(topology *Topology, ownRetention time.Duration, count int, failing map[string]bool) (groups []groupKey) {
 	if l.groupIndex == nil || l.groupIndex.topology != topology {
 		l.groupIndex = newGroupIndex(topology, l.groupBytes)
 	}
-	groups = make([]groupKey, 0, count+1)
+	groups = slices.Grow(l.groupIndex.listBuffer[:0], count+1)
+	l.groupIndex.listBuffer = groups
 	for _, group := range l.groupIndex.listUsable() {
 		if group.bytes != 0 && group.ownRetention == ownRetention && len(groups) < count && !failing[group.encoder] && !failing[group.partner] {
 			groups = append(groups, group.groupKey)
@@ -211,22 +213,26 @@ func (l *Load) sortByDataLoad(members []Member, code Code, addedBytes int64) {
 func (l *Load) chooseGroup(topology *Topology, groups []groupKey, dataNode *cluster.Node) (best groupKey, found bool) {
 	domain, columnCount, bestCost := dataNode.GetFailureDomain(), float64(topology.code.ColumnCount), math.Inf(1)
 	for _, key := range groups {
-		if topology.FindNode(key.encoder).GetFailureDomain() == domain || topology.FindNode(key.partner).Machine == dataNode.Machine {
+		cost := float64(l.groupBytes[key]) // Every further term is positive, so a group is left once it cannot win.
+		if cost >= bestCost || topology.FindNode(key.encoder).GetFailureDomain() == domain ||
+			topology.FindNode(key.partner).Machine == dataNode.Machine {
 			continue
+		}
+		if len(groups) >= minSparingGroupCount && topology.isSpareDomain(key, domain) {
+			cost += float64(l.Total.MainBytesPerSecond)
 		}
 		domainWeight := columnCount / cluster.ParityRowCount
 		if topology.FindNode(key.partner).GetFailureDomain() == domain {
 			domainWeight = columnCount
 		}
-		cost := float64(l.groupBytes[key])
 		for _, other := range topology.recordNodesByDomain[domain] {
+			if cost >= bestCost {
+				break
+			}
 			bytes := float64(l.groupMemberBytes[groupMemberKey{key, other.Name}])
 			if cost += domainWeight * bytes; other.Machine == dataNode.Machine {
 				cost += columnCount * bytes
 			}
-		}
-		if len(groups) >= minSparingGroupCount && topology.isSpareDomain(key, domain) {
-			cost += float64(l.Total.MainBytesPerSecond)
 		}
 		if cost < bestCost {
 			best, bestCost, found = key, cost, true
