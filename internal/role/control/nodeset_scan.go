@@ -27,7 +27,7 @@ type nodesetScan struct {
 func (p *nodesetPolicy) listScanSteps() []func() {
 	scan := &nodesetScan{nodesetPolicy: p, remainingProposals: maxProposals}
 	stepCount := 1 + len(p.store.cameras)/camerasPerScanStep
-	return slices.Concat([]func(){scan.startScan}, slices.Repeat([]func(){scan.scanCameras}, stepCount), []func(){scan.balanceLoad})
+	return slices.Concat([]func(){scan.startScan}, slices.Repeat([]func(){scan.scanCameras}, stepCount), []func(){scan.balanceGroups, scan.balanceNodes})
 }
 
 // markOutdatedNodesets runs a whole nodesetScan.
@@ -72,8 +72,14 @@ func (s *nodesetScan) scanCameras() {
 	s.unscannedIDs = s.unscannedIDs[count:]
 }
 
-func (s *nodesetScan) balanceLoad() {
-	if s.markedCount == 0 && s.pendingCount < maxRenewals && s.areRecordNodesStable() && (s.pendingCount > 0 || !s.rebalanceGroups()) {
+func (s *nodesetScan) balanceGroups() {
+	if s.markedCount == 0 && s.pendingCount == 0 && s.areRecordNodesStable() && s.rebalanceGroups() {
+		s.markedCount++
+	}
+}
+
+func (s *nodesetScan) balanceNodes() {
+	if s.markedCount == 0 && s.pendingCount < maxRenewals && s.areRecordNodesStable() {
 		s.rebalanceNodesets()
 	}
 }
