@@ -8,6 +8,7 @@
 | Progress | Bytes against an estimate: a simulated camera's 18 MB became 2.1 MB. | JSON lines with the encoder's own position and the next bytes of the zip file. Base64 costs a third more on a link that the encoder cannot fill. |
 | The URL | A `mask` parameter of `evidence.zip`. A gateway of `bb87e2b` ignores it, and would send unmasked video. | Paths of their own. The manifest has its own format for the same reason: an old `verify` would not show the masks. |
 | The start | The keyframe before it, as in other exports. A mask from `start` would leave up to a GOP visible. | Exactly the interval, since every frame is encoded anyway. |
+| A mask's first frame | The first one captured in its interval, as I first wrote it. A cross-test found the frame that still shows at its start unmasked. | The gateway looks that frame up and extends the mask to it. |
 | A mask outside the interval | Ignoring it. A mistyped date would leave its region visible. | Refused. |
 | `recorded` | That of the input. ffmpeg silently drops a frame that it cannot decode. | ffmpeg prints each frame's time, and a missing one is a `not_exported` gap. |
 | Blur or black | Blur, which can leave a person recognizable. | Black. |

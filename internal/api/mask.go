@@ -31,7 +31,7 @@ func ParseRegion(text string) (Region, error) {
 // String is the inverse of ParseRegion.
 func (r Region) String() string { return fmt.Sprintf("%g,%g,%g,%g", r[0], r[1], r[2], r[3]) }
 
-// Mask covers a region in the frames that were captured in an interval. A zero time is the export's own bound.
+// Mask covers a region in the frames that show during an interval. A zero time is the export's own bound.
 type Mask struct {
 	Region Region `json:"region"`
 	Interval

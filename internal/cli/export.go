@@ -34,8 +34,8 @@ const downloadBufferSize = 256 << 10
 // ExportCommand is `faircam export`.
 type ExportCommand struct {
 	VideoRange `embed:""`
-	Output     string `short:"o" default:"." placeholder:"PATH" help:"MP4 file to write, or a directory for CAMERA_START.mp4. The manifest goes beside it. A case is one zip file."`
-	Masks      []Mask `name:"mask" sep:"none" placeholder:"X0,Y0,X1,Y1[@START/END]" help:"Cover this part of the picture, in 0..1 from the top left. Repeatable. The export is then one zip file."`
+	Output     string `short:"o" default:"." placeholder:"PATH" help:"MP4 file to write, or a directory for CAMERA_START.mp4. The manifest goes beside it. A case or a masked export is one zip file, whose name ends in .zip."`
+	Masks      []Mask `name:"mask" sep:"none" placeholder:"X0,Y0,X1,Y1[@START/END]" help:"Cover this part of the picture, in 0..1 from the top left. Repeatable."`
 	Force      bool   `help:"Overwrite existing files."`
 	Options    `embed:""`
 }

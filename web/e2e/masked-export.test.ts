@@ -85,9 +85,12 @@ test('an operator masks a region between two frames, follows the progress and ge
   const { manifest, frames } = readExport(path);
   for (const [index, corner] of [0.25, 0.25, 0.75, 0.75].entries())
     expect(manifest.masks[0]?.region[index]).toBeCloseTo(corner);
-  // Frames are 100 ms apart.
-  const expectedFrames = frames.map(({ time }) => ({ time, isBlack: time > firstTime - 50 && time < lastTime + 50 }));
-  expect(frames).toEqual(expectedFrames);
+  const findFrame = (shownTime: number) => frames.findIndex(({ time }) => Math.abs(time - shownTime) < 3);
+  const [first, last] = [findFrame(firstTime), findFrame(lastTime)];
+  // The console rounds the bounds outward to milliseconds, which can reach the adjacent frames.
+  for (const [index, { isBlack }] of frames.entries())
+    if (index !== first - 1 && index !== last + 1)
+      expect(isBlack, `frame ${index}`).toBe(first <= index && index <= last);
   expect(new Set(frames.map((frame) => frame.isBlack)).size).toBe(2);
 
   await page.route(/masked-evidence/, (route) => route.fulfill({ body: '{"progress":0.1,"data":"!"}\n' }));

@@ -148,7 +148,7 @@ func decodeText(input io.Reader, encodingName string) (string, error) {
 	}
 	if index := strings.IndexAny(text, invalidCharacters); index >= 0 {
 		return "", fmt.Errorf(
-			"line %d is not %s text: save the sheet as CSV UTF-8, or give --encoding, such as windows-1252 or gbk",
+			"line %d is not %s text: save the sheet as CSV UTF-8, or give its encoding (--encoding), such as windows-1252 or gbk",
 			strings.Count(text[:index], "\n")+1, encodingName)
 	}
 	return text, err

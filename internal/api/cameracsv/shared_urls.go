@@ -40,7 +40,7 @@ func (t *Table) RejectSharedURLs(entries []Entry, existing []api.Camera) (accept
 			accepted = append(accepted, entry)
 		} else {
 			cellErrors = append(cellErrors, t.NewError(entry.Row, column, "", fmt.Sprintf(
-				"camera %q has the same URL as camera %q: correct it, or add --allow-shared-urls", entry.Camera.ID, otherID)))
+				"camera %q has the same URL as camera %q: correct it, or allow shared URLs (--allow-shared-urls)", entry.Camera.ID, otherID)))
 		}
 	}
 	return accepted, cellErrors

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/faircam/faircam/internal/api"
@@ -116,9 +117,13 @@ func (s *playbackService) writeMaskedEvidence(call *request, input *maskedEviden
 			return newMaskingProblem("this gateway is already encoding %d masked exports: wait for one, use another gateway or "+
 				"raise --max-masked-exports", cap(s.maskingSlots))
 		}
+		extended, err := s.extendMasks(call, masks)
+		if err != nil {
+			return err
+		}
 		baseName := buildExportName(call.camera.ID, interval) + maskedNameSuffix
 		videoFile, digester := &lazyFile{name: baseName + evidence.VideoSuffix}, evidence.NewDigester()
-		encoder := masking.NewEncoder(call, io.MultiWriter(videoFile, digester), interval, masks)
+		encoder := masking.NewEncoder(call, io.MultiWriter(videoFile, digester), interval, extended)
 		archive := io.Writer(output)
 		if reportsProgress {
 			archive = &partWriter{json.NewEncoder(output), encoder.GetProgress}
@@ -137,6 +142,19 @@ func (s *playbackService) writeMaskedEvidence(call *request, input *maskedEviden
 		}
 		return videoFile.container.closeWithFile(baseName+evidence.ManifestSuffix, signed)
 	})
+}
+
+// extendMasks returns masks that also cover the frame that still shows at each one's start.
+func (s *playbackService) extendMasks(call *request, masks []api.Mask) ([]api.Mask, error) {
+	extended := slices.Clone(masks)
+	for index := range extended {
+		shownTime, err := s.library.FindShownFrame(call, call.camera.ID, clock.FromStd(masks[index].Start), call.earliestVideoTime)
+		if err != nil {
+			return nil, err
+		}
+		extended[index].Start = shownTime.Std()
+	}
+	return extended, nil
 }
 
 func newMaskingProblem(format string, arguments ...any) *api.Problem {

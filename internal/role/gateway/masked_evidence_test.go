@@ -97,11 +97,12 @@ func TestMaskedExportCoversExactlyItsRegionsAndIntervals(t *testing.T) {
 			require.Equal(t, http.StatusOK, response.status, response.body)
 			manifest, path := f.verifyDownload(response.body, "")
 
+			// The frame at 6000 ms still shows at 6001.
 			expected := map[int64]string{}
 			for _, frame := range frames {
 				if offset := frame.GetPresentationTime().Sub(start).Milliseconds(); offset >= 500 && offset < 6600 {
 					letters := map[bool]string{true: "b", false: "w"}
-					expected[offset] = "b" + letters[offset >= 6001] + "w" + letters[offset >= 1000 && offset < 5480]
+					expected[offset] = "b" + letters[offset >= 6000] + "w" + letters[offset >= 1000 && offset < 5480]
 				}
 			}
 			require.Equal(t, expected, describeQuadrants(t, path, manifest, start))

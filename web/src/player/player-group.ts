@@ -41,12 +41,12 @@ export class PlayerGroup {
     playhead.setPaused(true);
   }
 
-  /** Returns an interval that contains the playhead, and the exact capture time of the frame that camera shows. */
+  /** Returns an interval that contains the playhead, and in which camera's present frame shows. */
   getShownInterval(camera: string): Interval {
     const player = this.findPlayer(camera);
     const time = this.playhead.time.value;
     const times = player?.state.value === 'ready' ? [time, player.picture.time] : [time];
-    return { start: Math.floor(Math.min(...times)) - 1, end: Math.ceil(Math.max(...times)) + 1 };
+    return { start: Math.floor(Math.min(...times)), end: Math.ceil(Math.max(...times)) + 1 };
   }
 
   /** Pauses, and moves by one frame of camera. */

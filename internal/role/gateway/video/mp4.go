@@ -103,6 +103,24 @@ func (l *Library) WriteKeyframe(ctx context.Context, output io.Writer, camera st
 	return start, writer.Close()
 }
 
+// FindShownFrame returns the presentation time of the frame that shows at instant, or instant if there is none.
+func (l *Library) FindShownFrame(ctx context.Context, camera string, instant, earliest clock.Time) (clock.Time, error) {
+	start, err := l.FindStart(ctx, camera, instant, earliest)
+	if err != nil {
+		return 0, err
+	}
+	var shownTime clock.Time
+	err = l.ReadChunks(ctx, camera, clock.Interval{Start: start, End: instant + 1}, func(chunk Chunk) error {
+		for _, frame := range chunk.Frames {
+			if presentation := frame.GetPresentationTime(); presentation <= instant {
+				shownTime = max(shownTime, presentation)
+			}
+		}
+		return nil
+	})
+	return cmp.Or(shownTime, instant), err
+}
+
 // FindParameters returns the parameter sets of the first segment in interval.
 func (l *Library) FindParameters(ctx context.Context, camera string, interval clock.Interval) (*media.Parameters,
 	error) {
