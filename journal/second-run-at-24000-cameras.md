@@ -41,3 +41,8 @@ The three control nodes used 1.5 cores and grew by up to 235 MiB. The 31 gateway
 
 One machine of 592 decides every column's last. Its host had 30 to 55% of its time stolen and 5% idle. It had trials of single cameras for a minute, then trials of nearly all that ended without a move, and lost its cameras 5 s later.
 So the system as a whole is near its limit, and what remains is how quickly it gives up one slow machine.
+
+## The question for a repetition, written before it
+
+Since then, a gateway opens its streams on existing connections, a starved owner's trials outlast its timely moments, and a join is proved when its time bounds leave no room for a frame. Is the run now valid, and does it pass?
+None of the three was reproduced below this size, so the set-up is the same, with a sixth core for the checkers.
