@@ -55,3 +55,6 @@ The flag had a purpose: a gap can be video that was dropped for its rate. So whi
 One at the commit is too late, because the segments of an abandoned import still become visible.
 
 Evidence manifests list such video under `from_sd_card`, from the headers of the segments that the export has read. The timeline's runs do not have the flag, and adding it would have changed the index.
+
+The scenario itself then met all its targets in three runs of three (seeds 1 to 3, 16 CPUs): no camera lacked a frame, alerts took at most 282 ms and the lag was at most 1.8 s. On 8 CPUs, the session setups of the storm lower sampling
+before the first replay, and alerts take 1 s.
