@@ -13,11 +13,9 @@ import (
 const (
 	garbageCheckInterval = time.Second
 	poolTrimInterval     = 10 * time.Second
-	minGarbageBytes      = 16 << 20
-	// A heap may always hold 1/liveBytesPerGarbageByte of its live bytes as garbage.
-	liveBytesPerGarbageByte = 20
-	// Above largeHeapBytes of scannable memory, as on a control node with long histories, the limit grows at this ratio.
-	largeHeapBytes               = 64 << 20
+	minGarbageBytes      = 12 << 20
+	// A heap may hold these shares of its live and of its scannable bytes as garbage.
+	liveBytesPerGarbageByte      = 20
 	scannableBytesPerGarbageByte = 4
 )
 
@@ -58,7 +56,7 @@ func readHeapSample() heapSample {
 	return heapSample{getValue(0), getValue(1), getValue(2), getValue(3) - bufferpool.GetNetGrowthBytes()}
 }
 
-// collectionPacer allows as much garbage as a collection has to scan. Go's default allows as much as the
+// collectionPacer allows garbage in proportion to what a collection has to scan. Go's default allows as much as the
 // live heap, which here is mostly video that costs nothing to mark (journal/buffer-memory.md). A low GC
 // percent would bound the garbage too, but then a burst of video starts one collection after another
 // and blocks every goroutine that allocates (journal/reconnect-storm.md).
@@ -83,7 +81,7 @@ func (p *collectionPacer) isCollectionDue(sample heapSample) bool {
 		p.garbageBytes = 0
 		return false
 	}
-	scanLimit := min(p.scannableBytes, max(largeHeapBytes, p.scannableBytes/scannableBytesPerGarbageByte))
+	scanLimit := p.scannableBytes / scannableBytesPerGarbageByte
 	if p.garbageBytes+addedBytes/2 < max(scanLimit, minGarbageBytes, sample.liveBytes/liveBytesPerGarbageByte) {
 		return false
 	}

@@ -10,11 +10,11 @@ import (
 
 func TestGarbageLimitFollowsScannableMemory(t *testing.T) {
 	for name, test := range map[string]struct{ liveMiB, scannableMiB, expectedMiB int64 }{
-		"an empty heap":        {0, 0, 16},
-		"an index of pointers": {50, 60, 60},
-		"a large index":        {200, 220, 64},
+		"an empty heap":        {0, 0, 12},
+		"an index of pointers": {50, 60, 15},
+		"a large index":        {200, 220, 55},
 		"long epoch histories": {800, 800, 200},
-		"video buffers":        {160, 4, 16},
+		"video buffers":        {160, 4, 12},
 		"many video buffers":   {8000, 4, 400},
 	} {
 		var pacer collectionPacer
@@ -31,7 +31,7 @@ func TestGarbageLimitFollowsScannableMemory(t *testing.T) {
 
 func TestGarbageDoesNotRaiseItsOwnLimit(t *testing.T) {
 	var pacer collectionPacer
-	sample := heapSample{scannableBytes: 20 << 20}
+	sample := heapSample{scannableBytes: 80 << 20}
 	for !pacer.isCollectionDue(sample) {
 		sample.totalGarbageBytes += 1 << 20
 		sample.scannableBytes += 1 << 20
