@@ -131,7 +131,7 @@ func TestCiphertextInterleavesWithFrames(t *testing.T) {
 }
 
 func checkCiphertextInterleaving(t *testing.T, server *Server, client *Client) {
-	sizes := []int{1, 0, 4, 5, 100, readBufferSize - 30, readBufferSize, 1 << 20, 3}
+	sizes := []int{1, 0, 4, 5, 100, readBufferSize - 30, readBufferSize, smallFrameSize - 30, smallFrameSize, 1 << 20, 3}
 	echoProtocol.Handle(server, FromAnyRole, func(_ context.Context, conn *FrameConn) {
 		for kind, payload, err := conn.ReadFrame(); err == nil; kind, payload, err = conn.ReadFrame() {
 			if ciphertext, err := conn.ReadCiphertext(sizes[kind]); err == nil {

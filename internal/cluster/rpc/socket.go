@@ -16,7 +16,8 @@ import (
 const MaxRetransmissionInterval = time.Second
 
 const (
-	readBufferSize = 16 << 10
+	// readBufferSize holds a batch of small messages. A node has up to a thousand connections, and larger reads bypass it.
+	readBufferSize = 4 << 10
 	writeBatchSize = 256 << 10
 )
 
