@@ -76,3 +76,22 @@ for a camera-day. Reserving space in doubling steps of up to 1 MiB leaves 7 to 1
 My first version counted every file at its reserved size. On a small disk one step then jumped over the margin in which eviction works, and appends were refused; the eviction test found that. A step is now reserved only while the index is below 80% of its limit.
 
 Rounds of one, two and four days read up to three times what a busy camera's page needs, and took four rounds for a quiet one. The second round is now sized by the first one's matches.
+
+## Beside 6,000 cameras
+
+`test/search` runs 24 converged machines on 24 cores, and two gateways with the clients on 8. All 6,000 cameras are indexed live; the 80 that are searched have full days. Runs alternate, on a shared host. Times are ms, for `faircam search --json`.
+
+| measure | `b0c572d6` | with the sized rounds and the direct encoder |
+| --- | --- | --- |
+| A day, cold, median | 130, 135, 115 | 114, 112, 331 |
+| 14 days | 815, 807, 657 | 549, 564, 1,273 |
+| 14 days, not joined | 1,771, 2,133, 1,661 | 1,540, 1,466, 5,125 |
+| 80 cameras | 1,604, 2,113, 1,499 | 1,497, 1,520, 6,952 |
+| Alert p99: no search; 20 searchers | 44; 71, 43; 144, 38; 1,154 | 47; 182, 36; 64, 413; 1,120 |
+| Lag p99, likewise | 1,443; 1,446, 1,442; 1,485, 1,450; 1,648 | 1,446; 1,454, 1,439; 1,445, 1,689; 2,020 |
+| vCPU seconds that waited for the host | 1,433, 152, 539 | 134, 6, 3,636 |
+
+Recording lag does not change. The alerts' tail does: the 20 clients, about 65 searches a second, share the gateways' 8 cores and have no pause, and I did not separate that from the record nodes' work. The command's own start took about 40 ms on a busy host, and an unjoined
+search spends its time on 171,000 intervals of JSON.
+
+An earlier run on 16 cores of an overloaded host had one or two unindexed seconds in 6 of 100 cameras. I took them for moves without confirming it; the test now accepts them only after a move, and passed in these six runs.

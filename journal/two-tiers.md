@@ -108,3 +108,6 @@ The other changes were timed by themselves, on a busy Zen 4 host:
 **What stands in the way** of 25 on every host: libavcodec is 45% of the typical scene's time, the model's runtime 25%, all our Go code 18% and the kernel 7%. In a running node a crop costs 1.25 ms plus 112 ns a pixel, and a camera sends 3.5 a second.
 So packing five cameras' crops into one input could save at most 3.5 ms of 44. It was not built. At this density a crop would wait 50 ms for the others, and its result would depend on another camera's pixels beside it, while the count of false alerts already
 turns on such accidents.
+
+With both kept changes, `9d2dd13b` gave 24.5 and 24.9 on the typical scene, and 19.5 while other tenants took a third of the host's time. The commit with only the pipes gave 21.0, 22.6 and 16.4 between those runs. That difference exceeds what the two changes gain by themselves, and the
+host was contended in different phases, so it is no controlled figure. Admission with a train took 40.0 to 41.5 cameras a core on idle hosts and 36.5 on the contended one, where it measured a slower model; no alert took over 2.1 s.
