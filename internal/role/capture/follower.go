@@ -65,7 +65,8 @@ type followerState struct {
 	silentAt clock.Time
 	// gap is what that writer had observed. Its Cause is empty if the writer had none yet.
 	gap       cluster.Gap
-	isRefused bool // gap began or continued with the camera's refusal
+	gapStart  clock.Time // the end of the video that it had received
+	isRefused bool       // gap began or continued with the camera's refusal
 }
 
 func (f *follower) getState() followerState { return f.state.load() }
@@ -124,6 +125,7 @@ func (f *follower) observeWriterGap(status cluster.CameraStatus, now clock.Time)
 		if (isSilent || isRefused) && (!isRefused || !state.isRefused || !status.Cause.IsConnectionFailure()) {
 			// A node that the camera answers has a working connection.
 			state.gap = cluster.Gap{Cause: status.Cause, Message: status.Message, IsConfirmed: status.IsGapConfirmed || isRefused}
+			state.gapStart = status.ReceivedUntil
 		}
 		if state.isRefused = isRefused; isSilent {
 			state.silentAt = now

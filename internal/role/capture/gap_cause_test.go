@@ -10,6 +10,7 @@ import (
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
+	"github.com/faircam/faircam/internal/cluster/rpc"
 	"github.com/faircam/faircam/internal/role/gateway/gapindex"
 	"github.com/faircam/faircam/internal/testutil/clocktest"
 	"github.com/faircam/faircam/internal/testutil/nodetest"
@@ -143,5 +144,29 @@ func TestOutageThatOutlastsAFailoverIsTheCamerasFromThen(t *testing.T) {
 		require.Len(t, c.listGaps(), 2)
 		require.Equal(t, cluster.CauseCaptureFailover, c.getListedCause(8*time.Second))
 		require.Equal(t, cluster.CauseCameraUnreachable, c.getListedCause(9*time.Second))
+	})
+}
+
+// Every camera is down from 8 s to 18 s. The owner then falls behind, and loses the camera before it has stored any new video.
+func TestOutageKeepsItsCauseIfItsOwnerFallsBehindAfterIt(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 25})
+		c.assignCamera("capture-0", "")
+		time.Sleep(8200 * time.Millisecond)
+		c.arePeersLate.Store(true)
+		nodes[0].isStalled.Store(true)
+		time.Sleep(9700 * time.Millisecond)
+		c.arePeersLate.Store(false)
+		nodes[0].env.Partition.SetRules(rpc.PartitionRules{BlockTo: testNodeset})
+		nodes[0].isStalled.Store(false)
+		time.Sleep(1600 * time.Millisecond)
+		nodes[0].receiveDelay.Store(int64(1800 * time.Millisecond))
+		time.Sleep(time.Second)
+		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveOwnerFailing, time.Minute))
+		time.Sleep(2 * time.Second)
+		nodes[0].env.Partition.SetRules(rpc.PartitionRules{})
+		time.Sleep(30 * time.Second)
+		require.Equal(t, cluster.CauseCameraStalled, c.getListedCause(8*time.Second))
+		require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
 	})
 }

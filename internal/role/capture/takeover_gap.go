@@ -2,6 +2,7 @@ package capture
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
@@ -38,7 +39,7 @@ func (o *gapObserver) observeTakeover(takeover takeover, logEnd clock.Time) {
 // not. firstFrame is the time that the session gave to the frame at its end.
 func (o *gapObserver) publishTakeoverGap(takeover takeover, interval clock.Interval, firstFrame clock.Time) {
 	camera := o.assignment.getCamera()
-	gap := cluster.Gap{Cause: cluster.CauseDiscontinuity, End: interval.End}
+	parts := []gapcause.Part{{Interval: interval, Cause: cluster.CauseDiscontinuity}}
 	if firstFrame.Sub(interval.Start) >= defaultFrameInterval { // Otherwise no frame need be missing.
 		hole := gapcause.Hole{Interval: clock.Interval{Start: interval.Start, End: firstFrame}, Recorder: o.env.Config.Name}
 		if move := camera.LastMove; move.From != takeover.predecessor.Name || !move.Reason.IsPlanned() {
@@ -50,11 +51,17 @@ func (o *gapObserver) publishTakeoverGap(takeover takeover, interval clock.Inter
 		}
 		claims := []gapcause.Claim{{Time: hole.Start, Cause: takeover.cause}}
 		claims = gapcause.AppendClaims(claims, hole, o.listTakeoverObservations(takeover.predecessor.Name, hole.Interval))
-		first := gapcause.Resolve(hole.Interval, claims)[0]
-		gap.Cause, gap.Message, gap.IsConfirmed = first.Cause, first.Message, first.Cause.IsConnectionFailure()
+		// This node has published its own later observations.
+		predecessorStart := o.follower.getState().getGapStart(hole.Interval)
+		parts = slices.DeleteFunc(gapcause.Resolve(hole.Interval, claims), func(part gapcause.Part) bool {
+			return part.Start != hole.Start && part.Start != predecessorStart
+		})
 	}
-	for _, event := range splitAtRemovals(camera, interval.Start, gap) {
-		o.publishGap(event)
+	for _, part := range parts {
+		gap := cluster.Gap{Cause: part.Cause, Message: part.Message, End: interval.End, IsConfirmed: part.Cause.IsConnectionFailure()}
+		for _, event := range splitAtRemovals(camera, part.Start, gap) {
+			o.publishGap(event)
+		}
 	}
 }
 
@@ -64,7 +71,7 @@ func (o *gapObserver) listTakeoverObservations(predecessor string, hole clock.In
 	if peer := o.follower.getState(); (peer.silentAt > hole.Start || peer.isRefused) &&
 		(peer.gap.Cause != "" || !o.assignment.getCamera().LastMove.ClosesFirst) {
 		peer.gap.Cause = cmp.Or(peer.gap.Cause, cluster.CauseCameraStalled)
-		observations = append(observations, gapcause.Observation{Time: hole.Start, Gap: &peer.gap, Node: predecessor})
+		observations = append(observations, gapcause.Observation{Time: peer.getGapStart(hole), Gap: &peer.gap, Node: predecessor})
 	}
 	for _, own := range o.gaps.listGapsUntil(hole.End) {
 		observed := gapcause.Observation{Time: own.since, Gap: &own.Gap, Node: o.env.Config.Name}
@@ -81,6 +88,15 @@ func (o *gapObserver) listTakeoverObservations(predecessor string, hole clock.In
 		observations = append(observations, observed)
 	}
 	return observations
+}
+
+// getGapStart returns when the predecessor's observation begins to apply to hole. It says nothing about the time before video
+// that the predecessor has received and not yet stored.
+func (s followerState) getGapStart(hole clock.Interval) clock.Time {
+	if s.gapStart.Sub(hole.Start) > maxFrameInterval {
+		return s.gapStart
+	}
+	return hole.Start
 }
 
 // publishUnreadableSpoolFile explains the gap from start, whose segment the writer could not read.
