@@ -61,3 +61,7 @@ The two gateways that survived delivered the wave of 1,400 alerts in 250 ms, and
 
 That gateway's host had half of its CPU time stolen and 5% idle during the wave, and it also delivered the webhook. The failovers take what their timeouts add up to (0.85, 0.6 and 1.5 s), where the first run's took 1.2 and 2.1 s in all.
 A client that must not wait for them follows a gateway in each centre, and gets about the first column. `StreamAlerts` follows two, but knows no centres, so both can be in the lost one. A webhook has one sender, and a shorter timeout would change senders on every pause of a busy gateway.
+
+## The question for a repetition, written before it
+
+The benchmark now publishes the backlog through a gateway that no other step stops. With the same seed and hosts of the same size, is the run valid?
