@@ -60,6 +60,8 @@ served the hub. It missed the target for memory: a process grew by 144 MiB again
 - The gateway of the cell with the backlog has 51 to 61 MiB live: the feed's 16,384 records, their encodings and the playback cache. All are bounded, and garbage doubles them.
 - The hub's surviving gateway grew its goroutine stacks from 3 to 33 MiB during the centre's loss. Every write kept a call to each dead member of the event group for 10 s, which grows with the rate of events. Now at most 128 do.
 
+A fourth run, with that and other changes of the same day, met every target: 98 MiB of growth, and a peak of 139 MiB at the hub's gateways where the third had 182.
+
 **Two dead gateways.** With two gateways in each centre, a client waited 0.6 s for its own and 0.6 s for the next. An output polled the gateway that delivered for 1 s, and then all others for another. A rehearsal reproduced the
 2.1 s at the webhook. The timeouts now overlap, which by their sums leaves 0.85 s and 1.5 s. [The second large run](second-run-with-100-cells.md#why-the-last-were-last) confirms both.
 
