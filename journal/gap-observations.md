@@ -78,3 +78,8 @@ first handshake, which is ambiguous, failed 3 of 1,200 further seeds. I first ex
 In the fifth run at 6,000 cameras, three outages of 12 s were `capture_stalled`. Their owner fell behind just after the cameras returned, and lost them before it had stored the new video. The successor saw one hole from the
 outage's start, and dated its predecessor's lateness there, where it outranked the owner's own confirmed event. That observation now begins where the predecessor's received video ends
 (`TestOutageKeepsItsCauseIfItsOwnerFallsBehindAfterIt`).
+
+## My regression: a crash became a `discontinuity`
+
+CI's audit restarted the whole cluster, and a rebalancing move followed before the restarted owner had video. That owner was healthy and left as planned, so the rule above gave the whole crash the cause `discontinuity`.
+Health says nothing about the time before a node began to run the camera, which its status now states (`TestCrashKeepsItsCauseAcrossARebalancingMove`). The existing test of that sequence only required that the camera was not blamed.

@@ -135,6 +135,8 @@ type CameraStatus struct {
 	IsGapTentative bool `cbor:"IsGapTentative,omitempty"`
 	// IsGapConfirmed is the Gap.IsConfirmed of Cause. Without a Cause, it says that the node is not at fault for a late session.
 	IsGapConfirmed bool `cbor:"IsGapConfirmed,omitempty"`
+	// AssignedAt is when the node's current process began to run the camera, or zero from a release before cluster version 3.
+	AssignedAt clock.Time `cbor:"AssignedAt,omitempty"`
 	// RecurringCause is the cause of the latest gap while gaps keep recurring, also between them. They began at RecurringSince.
 	RecurringCause GapCause   `cbor:"RecurringCause,omitempty"`
 	RecurringSince clock.Time `cbor:"RecurringSince,omitempty"`

@@ -43,6 +43,7 @@ func TestCrashBeforeADrainIsNotBlamedOnTheCamera(t *testing.T) {
 		c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveDrain, time.Minute))
 		time.Sleep(10 * time.Second)
 		require.Equal(t, 1, c.requireValidLog().gapCount)
+		require.Equal(t, cluster.CauseCaptureFailover, c.listGaps()[0].Cause)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for _, event := range c.gapEvents {

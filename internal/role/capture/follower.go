@@ -14,8 +14,9 @@ type writerProgress struct {
 	acknowledgedUntil clock.Time
 	advancedAt        clock.Time // when acknowledgedUntil last increased
 	waitsForUplink    bool
-	isOffline         bool // the writer receives no video
-	isHealthy         bool // see CameraStatus.IsGapConfirmed
+	isOffline         bool       // the writer receives no video
+	isHealthy         bool       // see CameraStatus.IsGapConfirmed
+	assignedAt        clock.Time // of CameraStatus
 	// recorded is an interval of capture time in which the log certainly has every frame.
 	recorded      clock.Interval
 	nextKeyframes []cluster.NextKeyframe
@@ -35,12 +36,12 @@ func (w *writerProgress) hasMissed(entry *backlogSegment) bool {
 
 func newWriterProgress(status cluster.CameraStatus) writerProgress {
 	if status.ContiguousSince == clock.MaxTime { // The node has no writer, so its times are from an earlier epoch.
-		return writerProgress{nextKeyframes: status.NextKeyframes}
+		return writerProgress{nextKeyframes: status.NextKeyframes, assignedAt: status.AssignedAt}
 	}
 	return writerProgress{
 		acknowledgedUntil: status.AcknowledgedUntil, nextKeyframes: status.NextKeyframes,
 		advancedAt: max(status.LastAcknowledgement, status.AcknowledgedUntil), waitsForUplink: status.WaitsForUplink,
-		isOffline: status.State == cluster.CameraOffline, isHealthy: status.IsGapConfirmed,
+		isOffline: status.State == cluster.CameraOffline, isHealthy: status.IsGapConfirmed, assignedAt: status.AssignedAt,
 		recorded: clock.Interval{
 			Start: status.ContiguousSince,
 			End:   status.AcknowledgedUntil.Add(-cmp.Or(status.TimeError, segment.AssumedTimeError)),

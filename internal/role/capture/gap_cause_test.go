@@ -170,3 +170,23 @@ func TestOutageKeepsItsCauseIfItsOwnerFallsBehindAfterIt(t *testing.T) {
 		require.False(t, c.hasGapEvent(cluster.CauseCaptureStalled, 8*time.Second))
 	})
 }
+
+// The successor of a crashed owner is healthy, and loses the camera before its first keyframe.
+func TestCrashKeepsItsCauseAcrossARebalancingMove(t *testing.T) {
+	for _, moveDelay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1200 * time.Millisecond} {
+		clocktest.Run(t, func(t *testing.T) {
+			c, nodes := startNodes(t, cluster.PriorityNormal, cameraModel{gopLength: 50})
+			c.assignCamera("capture-0", "")
+			time.Sleep(8200 * time.Millisecond)
+			spoolDisk := nodes[0].crash()
+			time.Sleep(4 * time.Second)
+			c.startCaptureWithSpool("capture-3", spoolDisk).receiveDelay.Store(int64(time.Minute))
+			c.assignCamera("capture-3", "")
+			time.Sleep(moveDelay)
+			c.moveCamera("capture-1", "", c.runTrial(nodes[1], cluster.MoveRebalance, time.Minute))
+			time.Sleep(10 * time.Second)
+			require.Len(t, c.listGaps(), 1)
+			require.Equal(t, cluster.CauseCaptureFailover, c.listGaps()[0].Cause, moveDelay)
+		})
+	}
+}

@@ -74,11 +74,14 @@ func (o *ownership) runWriter(ctx, writeContext context.Context, inputEnded <-ch
 	}
 	name, _ := o.assignment.findPredecessor()
 	predecessor, _ := o.control.GetNode(name) // The seal can remove it from the view.
-	ownerlessStart, handover := o.observer.findOwnerlessStart(), o.observer.describeTakeover(predecessor, cause)
+	ownerlessStart, faultlessStart := o.observer.findOwnerlessStart(), o.observer.findFaultlessStart(predecessor.Name)
 	// The takeover has no timeout. While the seal is impossible, the backlog grows in the spool.
 	if writer, err := o.takeOverLog(ctx, writeContext, inputEnded, cause); err == nil {
 		o.observer.publishOwnerlessGap(ownerlessStart, writer.PreviousEnd())
-		o.writeLog(writeContext, writer, handover, inputEnded)
+		if faultlessStart <= writer.PreviousEnd() {
+			cause = cluster.CauseDiscontinuity
+		}
+		o.writeLog(writeContext, writer, takeover{predecessor, cause}, inputEnded)
 	}
 }
 

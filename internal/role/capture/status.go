@@ -125,6 +125,7 @@ func (p *pipeline) getStatus(now clock.Time, includeStages bool) cluster.CameraS
 		RecordingLag: max(wait, log.recordingLag), LastAcknowledgement: log.lastAcknowledgement,
 		ContiguousSince: log.contiguousSince, TimeError: log.timeError, HasPendingCredentials: p.dialer.hasPendingCredentials(),
 	}
+	status.AssignedAt = p.assignment.startedAt
 	status.IsGapConfirmed = gap.IsConfirmed || gap.Cause == "" && p.observer.isNodeHealthy(now)
 	status.RecurringCause, status.RecurringSince = p.observer.gaps.getRecurringCause(now)
 	status.IsGapTentative = gap.Cause != "" && p.observer.gaps.getState().Cause == "" &&

@@ -15,18 +15,18 @@ type takeover struct {
 	cause       cluster.GapCause // of a gap after the predecessor's video, as far as the handover shows
 }
 
-// describeTakeover is called before the fence, with the result of waitForHandover. A predecessor has not failed if it was
-// healthy until it released the camera, or still answers and leaves as planned, even if it was too late to be awaited.
-func (o *gapObserver) describeTakeover(predecessor cluster.Node, cause cluster.GapCause) takeover {
+// findFaultlessStart is called before the fence. It returns since when the predecessor has run the camera without failing,
+// or clock.MaxTime. It has not failed if it was healthy until it released the camera, or still answers and leaves as
+// planned, even if it was too late to be awaited.
+func (o *gapObserver) findFaultlessStart(predecessor string) clock.Time {
 	move := o.assignment.getCamera().LastMove
 	progress := o.follower.getProgress(move.From)
-	isAnswering := progress.node != "" && !progress.isSilent
 	hasLeftInOrder := progress.isHealthy && (move.Reason.IsPlanned() || move.Reason.IsLateSession()) ||
 		!progress.hasStopped && move.Reason.IsPlanned()
-	if isAnswering && hasLeftInOrder && cmp.Or(predecessor.Name, move.From) == move.From {
-		cause = cluster.CauseDiscontinuity
+	if progress.assignedAt == 0 || progress.isSilent || !hasLeftInOrder || cmp.Or(predecessor, move.From) != move.From {
+		return clock.MaxTime
 	}
-	return takeover{predecessor, cause}
+	return progress.assignedAt
 }
 
 // observeTakeover is called once this node's writer continues a log that ends at logEnd.
