@@ -97,3 +97,9 @@ The scenario cut to 32 s; each figure is one run on 16 CPUs of a busy host:
 
 **270 cameras still fail.** What stands in the way is CPU: there is none for the setups' 1.1 core-seconds, so one of the two promises must give. Late video is only late, whereas a missed alert is lost, so I kept the floor.
 A detect node in a session of its own still has that session niced as a whole.
+
+## Detection elsewhere before less sampling
+
+At 6,000 cameras, one machine had 50 to 64% stolen for 10 s and fell to one sample a second. Its alerts took up to 1.1 s, against a target of 0.5 s, while the other machines were half idle. Sending its frames to them first
+would gain little, by reading: each frame already goes to the detect node that is expected to answer first, with only 5 ms in favor of the local one. What remains on the machine is to decode and send the frames,
+and recording has the first claim on that CPU. I did not measure how many of its frames stayed local.
