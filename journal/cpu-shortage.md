@@ -103,3 +103,19 @@ A detect node in a session of its own still has that session niced as a whole.
 At 6,000 cameras, one machine had 50 to 64% stolen for 10 s and fell to one sample a second. Its alerts took up to 1.1 s, against a target of 0.5 s, while the other machines were half idle. Sending its frames to them first
 would gain little, by reading: each frame already goes to the detect node that is expected to answer first, with only 5 ms in favor of the local one. What remains on the machine is to decode and send the frames,
 and recording has the first claim on that CPU. I did not measure how many of its frames stayed local.
+
+## With a planner that moves only the excess
+
+On 16 CPUs of a shared host, after [that change](planner-settling.md#stolen-cpu-moving-only-the-excess) and the savings in recording's CPU of the same day, which I did not separate:
+
+| scenario | `ea5f882d` | `02b0043e` |
+| --- | --- | --- |
+| `cpu-shortage.yaml`: worst lag with all machines short, and with a third; moves | 2.8, 2.4 s; none | 4.0, 2.1 s; none |
+| `halls.yaml`: worst lag, frame age and first acknowledgement | 4.3, 2.99, 7.2 s | 3.6, 2.2, 6.4 s |
+| `slow-cpu.yaml` (the second on 8 CPUs): lag of the later video, in its two faults | **7.2**, 2.9 s | 1.6, 4.1 s |
+
+Each is one run. The program before the change failed `cpu-shortage.yaml` with 34 s of lag and 82 moves, but on 8 CPUs with 16% stolen, so that is no comparison. With 0.2 cores for 42 cameras, encoding the awaited segments first
+gave 4.1 s against 6.7 s, in one pair of builds that also differ by other commits.
+
+**`halls.yaml` with 270 cameras still fails,** with 21.7 s of lag and 4 missed intrusions. A survivor has 68 cameras on one core. Their calibrated encoding and floor need about 0.5 of it, and the other work about as much. The backlog grew to
+9 s in 25 s. No camera moved until the hall had returned. Admission would not have refused that load, because the machines declare 5 cores.

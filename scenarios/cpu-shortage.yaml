@@ -17,3 +17,5 @@ timeline:
   - {name: all, at: 5s, duration: 30s, fault: limit_cpu, cores: 0.55, exempts_no_camera: true,
      nodes: {role: capture, select: all, whole_machine: true}}
   - {name: third, at: 50s, duration: 30s, fault: limit_cpu, cores: 0.55, exempts_no_camera: true, nodes: {domain: hall-a}}
+targets:
+  - {measure: moves, max: 0}
