@@ -157,3 +157,22 @@ func BenchmarkUpgradeToParity(b *testing.B) {
 	c.verifySegments(segments)
 	b.ReportMetric(float64(len(segments)), "coded-segments")
 }
+
+// BenchmarkSlowEncoder reports for how long no video is coded after the only encoder's disk has become slow.
+func BenchmarkSlowEncoder(b *testing.B) {
+	c := startCluster(b, launcher.Options{Retention: 2*minCodedRetention - time.Second}, 10, 40, 0.2)
+	c.waitForCodedSegments(200)
+	require.NoError(b, c.InjectFault(b.Context(), c.findEncoder(), record.DiskFault, vfs.Faults{SyncDelay: 2 * time.Second}))
+	start := time.Now()
+	time.Sleep(time.Minute)
+	c.waitUntil(func(t *assert.CollectT) {
+		codedCameras := map[string]bool{}
+		for _, listed := range c.listCodedSegments(t, time.Now()) {
+			if listed.Start.Sub(start) > time.Minute {
+				codedCameras[listed.Camera] = true
+			}
+		}
+		require.Len(t, codedCameras, len(c.cameraIDs))
+	})
+	b.ReportMetric(time.Since(start).Seconds(), "uncoded-s")
+}
