@@ -48,6 +48,8 @@ In a rolling upgrade of eight nodes from bb87e2b, nothing was coded before the c
 
 ## Limits
 
+[Later work](parity-at-the-limits.md) removed those of CPU, memory and spare space, and found the figure for hard disks too optimistic.
+
 - Shortening one camera's retention gives its whole group's stored video second copies. Encoding the rest again would avoid that.
 - Video whose two rows are lost, or which was recorded with too few machines, keeps two copies until it expires.
 - On 14 machines of 368 MB at 98% of the admission limit, most stripes of an erased machine found no spare space, and tolerated one failure until they expired. At 87% repair took under 20 s.
