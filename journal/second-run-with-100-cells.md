@@ -65,3 +65,68 @@ A client that must not wait for them follows a gateway in each centre, and gets 
 ## The question for a repetition, written before it
 
 The benchmark now publishes the backlog through a gateway that no other step stops. With the same seed and hosts of the same size, is the run valid?
+
+## The repetition's answer
+
+**The run is valid, and it fails in two of the 100 cells.** It was one run of 190 s (f333b1e8, seed 30137, 76 core-hours) with 27.9 million verified frames and 41,560 intrusions. No frame was lost outside the failed machines' gaps of at most 3.0 s, and the hub lost no alert.
+
+| where | violations |
+| --- | --- |
+| cell-074, at 64 s | 5 `duplicate_alert` |
+| cell-092, around 120 s | 387 `recording_lag` (up to 12.2 s), 251 `frame_age` (5.3 s), 4 `late_alert` (3.9 s, so also `late_at_hub`), 1 `missed_intrusion` |
+| The target of 200 ms added at the hub | Met in the first 15 s (159 ms) and the machines' loss (187 ms). Missed beside the exports (244 ms). |
+
+### Where the time goes
+
+In ms, with the same columns.
+
+| phase | limit | p50 | p99 | half of the machines | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Alert in its cell | 101 | 33 | 250 | 151 | 226 | 3,507 |
+| of which sampling | 100 | 4 | 115 | 112 | 117 | 1,606 |
+| analysis | 1 | 19 | 127 | 38 | 125 | 2,445 |
+| delivery to the first console | 0 | 2 | 23 | 9 | 28 | 403 |
+| Segment, from its end | 208 | 363 | 541 | 458 | 531 | 5,683 |
+| Failover: node reported down | 2,000 | 1,242 | 2,692 | 1,551 | 1,766 | 2,692 |
+| first acknowledgement | 4,208 | 2,432 | 3,891 | 2,880 | 3,348 | 4,146 |
+
+| the time of a cell's host | half | 90% | most |
+| --- | --- | --- | --- |
+| Computing, % | 30 | 36 | 50 |
+| Stolen, % | 11 | 26 | 58 |
+| Stolen in its worst 10 s, % | 33 | 53 | 68 |
+| Waiting for a disk, % | 2 | 3 | 3 |
+
+The cells' nodes used 162 cores, the simulators 21, the checkers 18 and the hub 4.5. The hub's gateway hosts lost 17 to 29% to steal. Added at the hub, as p50, p99 and maximum:
+
+| during | alerts | first of four consumers | slowest | webhook |
+| --- | --- | --- | --- | --- |
+| Steady load, the first 25 s | 4,804 | 7, 56, 542 | 15, 82, 549 | 11, 75, 549 |
+| 40 cells cut | 5,171 | 7, 51, 186 | 12, 58, 191 | 12, 61, 191 |
+| The wave, and the centre's loss a second later | 2,382 | 14, 75, 307 | 264, 617, 916 | 263, 1,171, 1,462 |
+| The centre is down, and the 40 return | 6,695 | 11, 61, 277 | 15, 86, 298 | 14, 118, 277 |
+| The centre returns | 3,106 | 7, 47, 443 | 25, 167, 496 | 27, 211, 495 |
+| 20 exports | 4,070 | 8, 51, 244 | 22, 129, 244 | 22, 164, 269 |
+
+The last cut cell was connected 4.6 s after the heal, and had caught up after 50 s.
+
+### Why the last were last
+
+**At the hub,** the consumers of the two lost gateways resumed after 0.60 and 0.88 s, which is their timeouts. Outside 63 to 68 s, 25 alerts took over 200 ms. Seventeen are from three cells on starved hosts (053, 083 and 092), among them the one that missed the target.
+The other eight, from eight cells within one second, reached some consumer late (at most 251 ms) and are not traced.
+
+**cell-092 had too little CPU, and failover then added work.** Its host lost 58% over the run, which left about the 1.9 cores that a cell needs. From 118 to 122 s it got 1.4 to 1.7 cores, and its nodes' heartbeats stopped in turn.
+
+| at | the leader's action | cause |
+| --- | --- | --- |
+| 118.8 s | Trials of 83 cameras of capture-2 | Silent for 0.7 s |
+| 119.6 to 120.0 s | Moves of 86 | Silent for 1.5 s; up again at 120.8 s |
+| 120.6 s | Trials of 20 of capture-1 | Receiving 1.0 s late, with half of its samples shed |
+| 122.4 s | Trials of 118 of capture-0 | Silent for 0.8 s |
+| 124.4 to 125.5 s | Moves of 3 | Receiving up to 4.2 s late, with all samples shed |
+
+Every destination was as starved as the source. From 122 to 130 s the cell used about 6 core-seconds more than usual, after a deficit of 1.3, and the listed late and missed alerts have onsets from 121.8 to 123.5 s.
+So the trials and moves probably made it worse; no run without them proves it. The leader cannot tell a silent node from a dead one, and a failover within 3 s must start that early.
+
+**cell-074 failed over from a machine that was only stalled.** Its host lost 70% as the wave began at 64.0 s, and machine 1 was silent for 1.4 s. The leader started trials of its 85 cameras at 64.6 s and moved them at 65.1 s, and the machine was back at 65.5 s.
+Five intrusions got two alerts each. In the three pairs that the report lists, the frames are 0.4 to 1.1 s apart, and all six alerts arrived between 65.85 and 66.11 s.
