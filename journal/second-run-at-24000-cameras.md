@@ -46,3 +46,37 @@ So the system as a whole is near its limit, and what remains is how quickly it g
 
 Since then, a gateway opens its streams on existing connections, a starved owner's trials outlast its timely moments, and a join is proved when its time bounds leave no room for a frame. Is the run now valid, and does it pass?
 None of the three was reproduced below this size, so the set-up is the same, with a sixth core for the checkers.
+
+## The repetition
+
+`b6983a36`, once, seed 30161; 142 core-hours. It verified 24.3 million frames and 39,981 intrusions. **It is valid, and it fails.** None of the last run's four kinds of violation remains.
+
+| violation | count | cause |
+| --- | --- | --- |
+| `frames_lost`, `duplicate_alert` | 38, 1 | The test's. It listed the nodes seconds after they had joined, and knew 585 of 592 machines. So it took `m118-1`, which failed with its rack, for healthy. It now waits for the scenario's nodes, and lists them again before the timeline. |
+| `wrong_gap_cause` | 3 | Frozen cameras were `camera_unreachable` for some seconds. All three belong to one simulator, whose host had 60% stolen, and their nodes logged RTSP handshakes of over 1 s. The cause is then what a node can observe, but the test expects only `camera_stalled`. |
+
+| target | result | why |
+| --- | --- | --- |
+| A failover's gap, 2.5 s | **3.0 s** at `record-kill` and `rack` | 38 of 1,549 cameras missed a second keyframe. 36 belong to that simulator, which has 3% of the cameras, and their successors' hosts were not short of CPU. The other two were not traced. |
+| Alerts under the named failures, 500 ms | **1,456 ms** | The worst owner's host had 59% stolen and 10% idle. The run's worst, 1,766 ms, had 49% and 8%. Ten more above 500 ms came from that simulator. |
+| Lag under the slow disk, 2 s | **3.6 s** | Not traced. The machine with the slowest segments is on the host with 59%. |
+
+The simulator reported that it was at most 413 ms late, because it measures its frames and not its handshakes. So the run counts as valid although one simulator decided a promise and a target.
+
+| phase, ms | median | slowest 1% | worst | limit | half of the machines | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **Onset to alert at the last console** | **47** | **210** | 1,766 | 5 | 122 | 243 | 1,766 |
+| Waiting for a sample | 52 | 64 | 843 | 0 | 60 | 67 | 650 |
+| Analysis | 18 | 111 | 1,734 | 3 | 49 | 132 | 1,734 |
+| To the first console | 0 | 0 | 401 | 2 | 0 | 0 | 111 |
+| To 90% of the consoles | 8 | 75 | 568 | 0 | 40 | 100 | 428 |
+| **A segment's end to its acknowledgement at a client** | **333** | **515** | 3,662 | 209 | 477 | 563 | 1,158 |
+| The leader's failure to the election | | | 1,150 | 1,000 | | | |
+| A failure to the first frame | 1,088 | 2,074 | 2,347 | 3,000 | 1,322 | 1,597 | 2,347 |
+| **A failure to the first acknowledgement** | **2,573** | **3,405** | 3,698 | 4,207 | 2,779 | 3,032 | 3,698 |
+
+The medians of the phases exceed the total's, which I take for an offset of some 30 ms between the cluster's clock and the checkers'. The converged machines' hosts were 41% busy, 6% stolen and 50% idle.
+The median machine ran 0.18 cores and the busiest 0.54, and the median disk was in a commit 4% of the time. Control used 1.6 cores. The gateways used 43 cores as before, and their peak RSS fell from 754 to 586 MiB.
+
+**The last ones were last because of three hosts** with about half of their CPU stolen: two of machines, and one of a simulator.

@@ -28,6 +28,11 @@ func TestAttachedRun(t *testing.T) {
 		{Name: "crash", Fault: scenario.Kill, At: 6 * time.Second, External: true, Tolerance: time.Second},
 		{Fault: scenario.SlowDisk, At: time.Second, Duration: 2 * time.Second},
 	}
+	s.Cluster.Machines = []scenario.MachineGroup{
+		{Count: 1, Roles: []cluster.Role{cluster.RoleControl, cluster.RoleDetect}},
+		{Count: 2, Roles: []cluster.Role{cluster.RoleCapture, cluster.RoleGateway}},
+		{Count: 3, Roles: []cluster.Role{cluster.RoleRecord}},
+	}
 	running := launchertest.StartCluster(t, launcher.Options{
 		Retention: s.Cluster.Retention, EnableFaultInjection: true,
 		Nodes: launcher.NodeCounts{Control: 1, Capture: 2, Record: 3, Detect: 1, Gateway: 2}.BuildSpecs(),

@@ -73,6 +73,9 @@ func (c *Command) performRun(ctx context.Context, plan *scenario.Plan, directory
 		return err
 	}
 	defer r.cluster.close()
+	if err := r.refreshNodes(ctx); err != nil {
+		return err
+	}
 	if err := r.checkTimeline(); err != nil {
 		return err
 	}
@@ -87,6 +90,9 @@ func (c *Command) performRun(ctx context.Context, plan *scenario.Plan, directory
 		Attached: c.isAttached(), CPUCount: runtime.NumCPU(),
 	}
 	if record.StartupTime, err = r.startCameras(ctx); err != nil {
+		return err
+	}
+	if err := r.refreshNodes(ctx); err != nil {
 		return err
 	}
 	if err := r.chooseStart(ctx); err != nil {
