@@ -257,3 +257,18 @@ at the first decision after a pause, polls its standby and candidate, and starts
 
 The remaining unlinked pairs are raised within one exchange of reports, as the pause ends. The simulation now permits no other, and no third ID, in 10,000 seeds.
 My first bound for that exchange, 0.5 s, forgot a lost poll and failed at seed 760. An owner without a standby has nobody to ask, and is unchanged.
+
+## An owner that was taken for dead
+
+In [a run with 100 cells](second-run-with-100-cells.md#why-the-last-were-last), an owner without standbys was silent for 1.4 s and five intrusions got two alerts. The successor of a dead node publishes without a handover, but the resumed
+owner stayed the publisher until a poll succeeded, even with the move in its view. The run kept neither the alerts' nodes and links nor the time at which that view arrived, so it does not show which row below applied.
+
+| 1,000 simulated seeds with that timing, and polls that fail for up to 0.6 s more | second IDs before | after |
+| --- | --- | --- |
+| The view arrives before the first result | 159 | 0 |
+| The view arrives 0.3 s after it | 316 | 316 |
+
+Every pair was linked. A node now ends its claim when its view says that it was taken for dead. It then holds alerts like a standby, and publishes them if its lane closes before it has heard a publisher.
+
+The second row is `resumed-owner-second-alert`. A fix must hold a resumed owner's alerts until control has confirmed its view, for at most 1.4 s. That delays the alerts of starved machines, which were already up to 3.9 s late in the
+same run, so it needs a comparison on real starved processes. It was not built.

@@ -125,8 +125,9 @@ The other eight, from eight cells within one second, reached some consumer late 
 | 122.4 s | Trials of 118 of capture-0 | Silent for 0.8 s |
 | 124.4 to 125.5 s | Moves of 3 | Receiving up to 4.2 s late, with all samples shed |
 
-Every destination was as starved as the source. From 122 to 130 s the cell used about 6 core-seconds more than usual, after a deficit of 1.3, and the listed late and missed alerts have onsets from 121.8 to 123.5 s.
+Every destination was as starved as the source. From 122 to 130 s the cell used about 6 core-seconds more than usual, after a deficit of 1.3, and all late and missed alerts have onsets from 121.8 to 123.5 s.
 So the trials and moves probably made it worse; no run without them proves it. The leader cannot tell a silent node from a dead one, and a failover within 3 s must start that early.
 
 **cell-074 failed over from a machine that was only stalled.** Its host lost 70% as the wave began at 64.0 s, and machine 1 was silent for 1.4 s. The leader started trials of its 85 cameras at 64.6 s and moved them at 65.1 s, and the machine was back at 65.5 s.
-Five intrusions got two alerts each. In the three pairs that the report lists, the frames are 0.4 to 1.1 s apart, and all six alerts arrived between 65.85 and 66.11 s.
+Five intrusions got two alerts each. Their frames are 0.2 to 1.1 s apart, and all ten alerts arrived between 65.85 and 66.11 s, which fits two simultaneous publishers.
+A simulation reproduces that in two ways, [of which one is fixed](alert-identity.md#an-owner-that-was-taken-for-dead).

@@ -17,7 +17,8 @@ import (
 //     If that alert is not stored within maxPeerLag, the lane publishes it again under the same ID.
 //  2. One lane is the publisher, and raises alerts at once. A lane claims that role when its node becomes the owner,
 //     and keeps the claim until it hears a later claimant that analyzes. It starts when each peer has answered without
-//     an earlier claim, or has been silent for maxPeerLag. After a pause of its process it starts anew.
+//     an earlier claim, or has been silent for maxPeerLag. After a pause of its process it starts anew. The successor
+//     of a node that control took for dead does not wait for it, so that node's claim ends when its view has the move.
 //  3. Every other lane holds its alerts. It drops one when a publisher has analyzed confirmationMargin past it.
 //  4. It raises one when the publisher has fallen maxPeerLag behind it. Until then it learns a silent
 //     publisher's alerts from the event group.
@@ -143,6 +144,12 @@ func (l *Lane) isDead(name string) bool {
 	node, found := l.dispatcher.control.GetNode(name)
 	move := l.camera.LastMove
 	return !found || node.DownSince != 0 || name == move.From && move.Reason == cluster.MoveOwnerDead
+}
+
+// wasFailedOver reports whether the camera's latest move took this node for dead.
+func (l *Lane) wasFailedOver() bool {
+	move := l.camera.LastMove
+	return move.From == l.dispatcher.config.NodeName && move.Reason == cluster.MoveOwnerDead
 }
 
 func (l *Lane) makeAlertReport() alertReport {
@@ -292,7 +299,7 @@ func (l *Lane) suspendPublishing() {
 // updateClaim also ends the claim of a former owner that knows no successor, because it could not hear of one.
 func (l *Lane) updateClaim() {
 	state := &l.alerts
-	hasClaim := state.isOwner || state.hasClaim && len(state.peers) > 0
+	hasClaim := state.isOwner || state.hasClaim && len(state.peers) > 0 && !l.wasFailedOver()
 	for name, peer := range state.peers {
 		isAnalyzing := peer.report.Progress != 0 && l.newestAnalyzed.Sub(peer.report.Progress) <= maxPeerLag
 		if peer.silence < maxPeerLag && l.hasLaterClaim(name, peer.report) && (isAnalyzing || peer.report.IsPublisher) {
@@ -342,7 +349,7 @@ func (l *Lane) decideHeldAlerts() {
 }
 
 // closeAlerts publishes what would otherwise be lost: unstored alerts, and held ones whose objects had left before
-// the publisher's first frame.
+// the publisher's first frame or, if a failover ended this lane's publishing, all held ones until it hears a publisher.
 func (l *Lane) closeAlerts() {
 	state := &l.alerts
 	for _, known := range state.known {
@@ -350,11 +357,13 @@ func (l *Lane) closeAlerts() {
 			l.sendAlert(known)
 		}
 	}
+	peers := slices.Collect(maps.Values(state.peers))
+	hasPublisher := slices.ContainsFunc(peers, func(peer *peerState) bool { return peer.report.IsPublisher })
 	for _, held := range state.held {
-		isUnseen := slices.ContainsFunc(slices.Collect(maps.Values(state.peers)), func(peer *peerState) bool {
+		isUnseen := slices.ContainsFunc(peers, func(peer *peerState) bool {
 			return peer.report.IsPublisher && !held.stay.IsOngoing && held.stay.Last.Time < peer.report.Published.Start
 		})
-		if isUnseen {
+		if isUnseen || l.wasFailedOver() && state.published.End != 0 && !hasPublisher {
 			l.raiseAlert(held)
 		}
 		held.releaseFrame()
