@@ -119,3 +119,6 @@ gave 4.1 s against 6.7 s, in one pair of builds that also differ by other commit
 
 **`halls.yaml` with 270 cameras still fails,** with 21.7 s of lag and 4 missed intrusions. A survivor has 68 cameras on one core. Their calibrated encoding and floor need about 0.5 of it, and the other work about as much. The backlog grew to
 9 s in 25 s. No camera moved until the hall had returned. Admission would not have refused that load, because the machines declare 5 cores.
+
+**The hall of 24 machines with 3,000 cameras has no valid run of this version.** On all 32 CPUs, beside other work, the simulators fell up to 3.6 s behind, at worst when the paused hall resumed. The cameras that were still judged had at most 4.0 s of lag. There were 64 wrong gap
+causes and 6 unproved joins, of which those that I read are from that second. On 16 CPUs the host was saturated.

@@ -107,3 +107,6 @@ commits and two reads, so it is certain to be late, whereas the write might have
   Its silence of 1.9 s also came on top of a wait of 1.3 s, so that wait now shortens the 2.5 s.
 - On one host, a former owner needed longer for its last segments than for those of the cameras that it kept. It deferred all encoding of a lost camera, and a deferred segment waits for a whole round of the encoder again, one at a time.
   I had suspected the importer's queries, which the profile does not show. The segments up to the successor's first keyframe are now encoded at once, with the highest weight.
+
+In a later run with 100 cells, two machines with 64 and 70% stolen were declared dead after silences of 1.4 to 1.8 s, and at least one node had reported no shedding just before its stall. Over half stolen now delays the death as shedding does.
+Their trials still start after 0.5 s, also at machines that are as starved, and probably made one cell's shortage worse. Delaying those too would lengthen a real failure's gap on such hosts from 2 to 4 s, so that is open.

@@ -48,6 +48,12 @@ func (n *node) isShort() bool {
 	return n.report.Capture != nil && n.report.Capture.ShedFraction > shortageShedFraction
 }
 
+// mayStall reports whether the node is short, or its hypervisor withholds most of its CPU time. Such a stall can begin
+// before the node has shed any work.
+func (n *node) mayStall() bool {
+	return n.isShort() || n.report.Capture != nil && n.report.Capture.StolenShare > 0.5
+}
+
 // scaleLoad returns what a load of the node is worth on a peer. It only keeps cameras from going to a slow machine: one that
 // keeps up loses none.
 func (n *node) scaleLoad(load float64) float64 { return load * (1 + n.stealPenalty) }

@@ -319,7 +319,7 @@ func (s *State) detectSilence() {
 		// that already waits for storage has that much less time.
 		if n.isShort() && isShortageShared {
 			limit, deathLimit = maxSilenceLimit, deathFactor*maxSilenceLimit
-		} else if n.isShort() {
+		} else if n.mayStall() {
 			deathLimit = max(deathLimit, maxSilenceLimit-n.maxWait)
 		}
 		if !n.isDead && silence > deathLimit {

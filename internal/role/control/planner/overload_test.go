@@ -72,3 +72,19 @@ func TestEquallyStarvedNodesAreNotDeclaredDeadInTurn(t *testing.T) {
 	s.runUntil(endTime + deathFactor*maxSilenceLimit.Seconds() + 0.5)
 	require.Zero(t, s.countOwned(s.nodes[0]))
 }
+
+func TestStallOfAMachineWhoseCPUIsStolenMovesNoCamera(t *testing.T) {
+	s := newSimulation(threeNodes, 1, 40, 0, false)
+	for _, n := range s.nodes {
+		n.stolenShare = 0.65
+	}
+	s.schedule(faultTime, func() { s.nodes[0].stalledUntil, s.nodes[0].mutedUntil = faultTime+1.6, faultTime+1.6 })
+	s.runUntil(20)
+	require.Zero(t, s.computeOutcome().moveCount)
+
+	s.failNode(1, 20, s.killNode)
+	s.runUntil(40)
+	result := s.computeOutcome()
+	require.LessOrEqual(t, result.victimLoss, 2.5, "the trials have kept the video")
+	require.Less(t, max(result.victimLag, result.otherLag), 5.0)
+}
