@@ -177,3 +177,10 @@ Counted in a real run, an audit takes 12 calls instead of 19. **The gain in CPU 
 
 Carrying the fences in the listing would leave 8 calls, for an estimated 9% of a gateway. I did not build it, since it reorders the proof that a read is complete. A fifth of the first cost needs more than all of that:
 reads, events on two gateways and audits each take a similar share.
+
+## metro-local at `02b0043e`
+
+**None of three runs was valid** (seeds 4611 to 4613). The simulators were late in 36, 33 and 9.6% of the camera-seconds, from the rechecks at 42 s on. The host had 10, 6 and 3% stolen and ran other jobs,
+and I profiled the third for 10 s. So these runs do not separate a busy host from a regression: repeat them on an idle one.
+
+The checker and the gateways took 0.83 to 0.86 millicores a camera in them (target 0.54). Seed 4613 had one `wrong_gap_cause`, not traced: 200 ms of `capture_failover` for cam-05339 at 27.8 s, when F1's machines returned.

@@ -101,3 +101,23 @@ and a failover that coincides with it misses 2.5 s. History comes first: the lea
 With 50,000 cameras and 50 epochs each, which is 2.5 million, a single failure still meets its target: 1.2 s for a machine, 2.3 s for a rack. What breaks is reloading that history. A returning control node
 takes 9 s. A restart of all takes 42 s and 4.6 GiB, with 21 false failures, although the emulators were then 1.9 s late. After one election the gateway went from 185 to 761 MiB, which I did not
 trace. So one cluster ends near 2.5 million epochs, and at 1.2 million a restart takes 20 s without a false failure.
+
+## Session 3: 1,250 machines again
+
+`controlload` on 16 CPUs with 3 to 8% stolen. The first two runs are `9383c3f0`, the third `02b0043e`. The case with 50 old epochs was not repeated.
+
+| phase | seconds |
+| --- | --- |
+| Register (false failures) | 4.3 (2), 5.0 (0), 5.6 (0). That morning, with 11% stolen: 8.0 (779) |
+| Until every camera has an epoch | 34, 40, 27 |
+| A machine; a rack | 1.24, 1.19, 1.14; 1.59, 1.89, 1.77 |
+| The leader | 0.93, 1.37, 1.44 |
+| The leader and a machine | 2.00, **4.85, 3.21** |
+| All control nodes restart | 9.1, 13.3, 12.3 |
+
+- False failures at registration came from a delay that all nodes shared. The timeouts of record and detect nodes now allow for it.
+- Followers keep the planner's index, so the step after an election takes 10 to 35 ms instead of 77 to 199.
+- In the run of 4.85 s, the winner had restarted less than 10 s earlier, so its standby links needed handshakes, and the emulators were 0.8 s late. The 3.21 s is not traced.
+- The election timeout stays at 1 s: a shorter one risks a livelock with fsyncs of 400 ms.
+- Parity placement dominates admission. `b6e99af6` made it cheaper, and only the third run has that change.
+- The longest steps at 1,250 machines, in one run: balancing 292 ms, status 184, disk space 144. `d352503b` splits the first; it was not measured again. At 600 machines none exceeds 85 ms.
