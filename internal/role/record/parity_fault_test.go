@@ -42,12 +42,13 @@ func (c *testCluster) losePower(name string, loss vfs.PowerLoss) string {
 	return string(last[1]) + " " + string(last[2])
 }
 
-// verifyWithoutNodes reads the video of the last 20 s while some nodes are down.
+// verifyWithoutNodes reads the last 20 s of segments while some nodes are down.
 func (c *testCluster) verifyWithoutNodes(segments []api.Segment, names ...string) {
 	for _, name := range names {
 		c.GetNode(name).Kill()
 	}
-	c.verifySegments(slices.DeleteFunc(slices.Clone(segments), func(listed api.Segment) bool { return time.Since(listed.End) > 20*time.Second }))
+	end := findEnd(segments)
+	c.verifySegments(slices.DeleteFunc(slices.Clone(segments), func(listed api.Segment) bool { return end.Sub(listed.End) > 20*time.Second }))
 	for _, name := range names {
 		c.startNode(name)
 	}
@@ -78,11 +79,7 @@ func BenchmarkPowerLossAtEachStep(b *testing.B) {
 				case "encoder":
 					name = encoder
 				case "partner":
-					for _, listed := range slices.SortedFunc(slices.Values(coded), func(a, b api.Segment) int { return a.End.Compare(b.End) }) {
-						if index := slices.IndexFunc(listed.ParityMachines, func(name string) bool { return name != encoder }); index >= 0 {
-							name = listed.ParityMachines[index]
-						}
-					}
+					name = c.findPartner(encoder)
 				default:
 					name = dataMachines[(index+1)%len(dataMachines)]
 					c.eraseNodes(name)
@@ -104,18 +101,33 @@ func BenchmarkPowerLossAtEachStep(b *testing.B) {
 	}
 }
 
-// findEncoder returns the record node that next computes parity.
-func (c *testCluster) findEncoder() (name string) {
-	initial := c.listMetric("faircam_parity_encoded_bytes_total")
+// findGrowingCounter returns a record node outside excluded on which a counter next rises.
+func (c *testCluster) findGrowingCounter(metric string, excluded ...string) (name string) {
+	initial := c.listMetric(metric)
 	c.waitUntil(func(t *assert.CollectT) {
-		for index, value := range c.listMetric("faircam_parity_encoded_bytes_total") {
-			if value > initial[index] {
-				name = c.ListNodes(cluster.RoleRecord)[index].Name
+		for index, value := range c.listMetric(metric) {
+			if node := c.ListNodes(cluster.RoleRecord)[index]; value > initial[index] && !slices.Contains(excluded, node.Name) {
+				name = node.Name
 			}
 		}
 		require.NotEmpty(t, name)
 	})
 	return name
+}
+
+func (c *testCluster) findEncoder() string {
+	return c.findGrowingCounter("faircam_parity_encoded_bytes_total")
+}
+
+// findPartner returns the node that writes without having a copy of new video. A listing need not ask it.
+func (c *testCluster) findPartner(encoder string) string {
+	excluded := []string{encoder}
+	for _, listed := range c.recordFor(time.Second) {
+		if time.Since(listed.End) < 3*time.Second {
+			excluded = append(excluded, listed.Machines...)
+		}
+	}
+	return c.findGrowingCounter("faircam_disk_written_segments_total", excluded...)
 }
 
 // BenchmarkUpgradeToParity upgrades a recording cluster node by node. Video from before keeps two copies. Later video is coded,
