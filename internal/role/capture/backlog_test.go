@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/base/vfs"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/media/segment"
@@ -177,6 +178,24 @@ func TestBackpressureBlamesAnOverRateCameraWhileItsExcessWaitsForTheEncoder(t *t
 		(*segments)[1].state = stateOffered
 		require.Equal(t, cluster.CauseCaptureStalled, p.observer.describeBackpressure().Cause)
 	})
+}
+
+func TestSkippedBacklogIsBlamedOnStorageOnlyWithinTheRateContract(t *testing.T) {
+	for expected, size := range map[cluster.GapCause]uint32{cluster.CauseOverRate: 2_000_000, cluster.CauseStorageUnavailable: 500_000} {
+		clocktest.Run(t, func(t *testing.T) {
+			_, owner := startRecording(t)
+			p := newPipeline(owner.services, cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}}, newBacklog("other", owner.spool, &memoryBudget{}))
+			s, segments := newTestSegmenter()
+			for index := range 4 { // Backpressure leaves one keyframe of every third GOP.
+				s.addFrame(newTestFrame(&rtspSession{}, 75*index, 25), 0)
+				s.finishOpenSegment()
+				(*segments)[index].Size, (*segments)[index].state = size, stateOffered
+				p.backlog.push((*segments)[index])
+			}
+			skipped := clock.Interval{Start: (*segments)[0].Start, End: (*segments)[3].End}
+			require.Equal(t, expected, p.observer.describeBacklogGap(skipped).Cause)
+		})
+	}
 }
 
 func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 )
 
@@ -16,31 +17,58 @@ func (o *gapObserver) observeBackpressure() cluster.Gap {
 // minBlockedDuration is the shortest time without reading that can overflow a camera's buffer.
 const minBlockedDuration = cluster.MaxTimelyDelay
 
-// describeBackpressure finds the cause of a lack of credit in the segments that use the credit.
-func (o *gapObserver) describeBackpressure() cluster.Gap {
+// measureBitrate returns the bitrate of the segments for which accept is true, and the first and last of them or nil. accept
+// runs with the mutex locked.
+func (b *backlog) measureBitrate(accept func(*backlogSegment) bool) (mbps float64, first, last *backlogSegment) {
 	var size, seconds, runCount float64
-	var first, previous *backlogSegment
-	var waitsForEncoder bool
-	o.backlog.findSegment(0, func(entry *backlogSegment) bool {
-		if entry.state == statePending && entry.body != nil {
-			waitsForEncoder = waitsForEncoder || size == 0 && !entry.isEncoded
+	b.findSegment(0, func(entry *backlogSegment) bool {
+		if accept(entry) {
 			size, seconds = size+float64(entry.Size), seconds+entry.End.Sub(entry.Start).Seconds()
-			if previous == nil || !entry.continues(previous) {
+			if last == nil || !entry.continues(last) {
 				runCount++
 			}
-			first, previous = cmp.Or(first, entry), entry
+			first, last = cmp.Or(first, entry), entry
 		}
 		return false
 	})
-	if first != nil { // A run that a loss cut short is mostly its keyframe, so it counts as 1 s if that much has passed.
-		seconds = max(seconds, min(runCount, previous.End.Sub(first.Start).Seconds()), 1)
+	if first == nil {
+		return 0, nil, nil
 	}
+	// A run that a loss cut short is mostly its keyframe, so it counts as 1 s if that much has passed.
+	return size * 8 / 1e6 / max(seconds, min(runCount, last.End.Sub(first.Start).Seconds()), 1), first, last
+}
+
+// describeBacklogGap finds the cause of an interval that the writer has left to the importer. A camera above its contract
+// gets such a backlog although storage works.
+func (o *gapObserver) describeBacklogGap(interval clock.Interval) cluster.Gap {
+	mbps, _, _ := o.backlog.measureBitrate(func(entry *backlogSegment) bool {
+		return entry.state == stateOffered && interval.Overlaps(entry.Interval())
+	})
+	if mbps > contractRateFactor*o.assignment.getCamera().Spec.BitrateMbps {
+		return o.describeOverRate(mbps)
+	}
+	return cluster.Gap{
+		Cause:   cluster.CauseStorageUnavailable,
+		Message: "the video waits in the spool of capture node " + o.env.Config.Name + ", which stores live video first",
+	}
+}
+
+// describeBackpressure finds the cause of a lack of credit in the segments that use the credit.
+func (o *gapObserver) describeBackpressure() cluster.Gap {
+	var waitsForEncoder, hasSegment bool
+	waitingMbps, first, last := o.backlog.measureBitrate(func(entry *backlogSegment) bool {
+		usesCredit := entry.state == statePending && entry.body != nil
+		if usesCredit && !hasSegment {
+			waitsForEncoder, hasSegment = !entry.isEncoded, true
+		}
+		return usesCredit
+	})
 	declaredMbps := o.assignment.getCamera().Spec.BitrateMbps
 	measuredMbps, isOverRate := o.contract.getState()
-	switch waitingMbps := size * 8 / 1e6 / max(seconds, defaultFrameInterval.Seconds()); {
+	switch {
 	case isOverRate || waitingMbps > contractRateFactor*declaredMbps:
-		if previous != nil {
-			o.excessUntil = previous.End
+		if last != nil {
+			o.excessUntil = last.End
 		}
 		return o.describeOverRate(max(measuredMbps, waitingMbps))
 	case waitsForEncoder && first.Start < o.excessUntil: // The losses hide the rate of what still waits.

@@ -108,10 +108,9 @@ func (o *gapObserver) publishUnreadableSpoolFile(start clock.Time) {
 
 // publishBacklogGap explains the interval that the writer has left to the importer, for as long as that is a gap.
 func (o *gapObserver) publishBacklogGap(interval clock.Interval) {
-	o.publisher.Publish(newGapEvent(o.assignment.id, interval.Start, cluster.Gap{
-		Cause: cluster.CauseStorageUnavailable, End: interval.End,
-		Message: "the video waits in the spool of capture node " + o.env.Config.Name + ", which stores live video first",
-	}))
+	gap := o.describeBacklogGap(interval)
+	gap.End = interval.End
+	o.publisher.Publish(newGapEvent(o.assignment.id, interval.Start, gap))
 }
 
 // hasInheritedOutage reports whether the former owner had lost the camera at the time of the move, and neither node has
