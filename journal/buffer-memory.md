@@ -72,3 +72,16 @@ The full `reconnect-storm.yaml`, alternating on an idle host, shows the three to
 
 **What remains** on a dedicated node with 200 cameras is video. The 160 returning cameras' keyframes are 0.9 MB each, or 140 MiB in open segments alone, and finished segments wait for their session's setup.
 Spooling them would take the CPU that [drains them](capture-memory.md). The gateway that serves the checker's 384 concurrent reads peaked at 300 to 380 MiB in both builds, presumably because each read holds its segment until it is sent.
+
+## A quarter of the scannable memory
+
+The next run at 6,000 cameras still grew by 136 MiB at the median and 202 at worst, 95 of them when every camera reconnects. Aligned keyframes then give each camera a finished segment and the next keyframe at once, or 86 MB for 40.
+The rest was garbage and connections, so the limit on garbage became a quarter of the scannable memory and at least 12 MiB, and read buffers 4 KiB. They were measured together, with 480 cameras on 12 converged machines, alternating:
+
+| growth, MiB | `497ab643` | `02b0043e` |
+| --- | --- | --- |
+| Converged, under F1 to F3 | 23, 19 | 30, 21, 28 |
+| Converged, with every camera reconnecting too | 136, 152 | 101, 124, 129 |
+| The gateway that serves the checker | 312, 387 | 224, 253, 293 |
+
+A third run of the older build was invalid, on a starved host. The change doubles the number of collections at 6,000 cameras, by arithmetic; its CPU was not measured.

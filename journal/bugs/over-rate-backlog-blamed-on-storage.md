@@ -6,3 +6,6 @@
 always got the cause of a storage outage. This was inferred from the gaps' lengths, which equal `minSkippedDuration`.
 
 **Fix.** The interval gets `over_rate` if its video exceeds the rate contract, by the measure that backpressure uses. `TestSkippedBacklogIsBlamedOnStorageOnlyWithinTheRateContract` covers it.
+
+**Result.** Alternating on an idle host, four runs at a time, the scenario passed 2 of 12 runs before and 9 of 12 after. The other three each had one such gap, of 6 to 10 s, and were not traced. Backpressure
+also blamed storage when the first waiting segment was already encoded, although it was part of the excess. That is fixed too, with only a unit test.

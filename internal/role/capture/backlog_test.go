@@ -175,6 +175,8 @@ func TestBackpressureBlamesAnOverRateCameraWhileItsExcessWaitsForTheEncoder(t *t
 		}
 		(*segments)[0].state = stateOffered
 		require.Equal(t, cluster.CauseOverRate, p.observer.describeBackpressure().Cause)
+		(*segments)[1].isEncoded = true // The writer waits for the encoding of an earlier, spooled segment.
+		require.Equal(t, cluster.CauseOverRate, p.observer.describeBackpressure().Cause)
 		(*segments)[1].state = stateOffered
 		require.Equal(t, cluster.CauseCaptureStalled, p.observer.describeBackpressure().Cause)
 	})

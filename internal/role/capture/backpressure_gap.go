@@ -71,7 +71,7 @@ func (o *gapObserver) describeBackpressure() cluster.Gap {
 			o.excessUntil = last.End
 		}
 		return o.describeOverRate(max(measuredMbps, waitingMbps))
-	case waitsForEncoder && first.Start < o.excessUntil: // The losses hide the rate of what still waits.
+	case first != nil && first.Start < o.excessUntil: // The losses hide the rate of what still waits.
 		return o.describeOverRate(measuredMbps)
 	case waitsForEncoder:
 		return o.describeSlowNode()
