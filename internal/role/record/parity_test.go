@@ -47,10 +47,11 @@ func (c *testCluster) waitForCodedSegments(minCount int) (segments []api.Segment
 		})
 		require.GreaterOrEqual(t, len(segments), minCount)
 	})
-	listedBytes := c.getStorage(c.t).CodedBytes
+	lowestBytes := c.getStorage(c.t).CodedBytes
 	c.waitUntil(func(t *assert.CollectT) { // The encoder finishes each window before it starts the next.
 		storage := c.getStorage(t)
-		require.Greater(t, storage.CodedBytes, listedBytes)
+		lowestBytes = min(lowestBytes, storage.CodedBytes) // Expiry lowers CodedBytes, and only encoding raises it.
+		require.Greater(t, storage.CodedBytes, lowestBytes)
 		require.Zero(t, storage.Repair.PendingBytes)
 	})
 	return segments
