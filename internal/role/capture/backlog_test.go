@@ -200,6 +200,30 @@ func TestSkippedBacklogIsBlamedOnStorageOnlyWithinTheRateContract(t *testing.T) 
 	}
 }
 
+func TestSkippedBacklogThatBeginsWithAnExcessIsBlamedOnItsCamera(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		_, owner := startRecording(t)
+		p := newPipeline(owner.services, cluster.Camera{Spec: cluster.CameraSpec{BitrateMbps: 4}}, newBacklog("other", owner.spool, &memoryBudget{}))
+		s, segments := newTestSegmenter()
+		for index := range 20 { // The first segment has ten times the declared bitrate, which leaves the mean within the contract.
+			s.addFrame(newTestFrame(&rtspSession{}, 75*index, 25), 0)
+			s.finishOpenSegment()
+			entry := (*segments)[index]
+			entry.Size = 500_000
+			p.backlog.push(entry)
+			if index == 0 {
+				entry.Size = 5_000_000
+				require.Equal(t, cluster.CauseOverRate, p.observer.observeBackpressure().Cause)
+			}
+			entry.state = stateOffered
+		}
+		end := (*segments)[19].End
+		require.Equal(t, cluster.CauseOverRate, p.observer.describeBacklogGap(clock.Interval{Start: (*segments)[0].Start, End: end}).Cause)
+		require.Equal(t, cluster.CauseStorageUnavailable,
+			p.observer.describeBacklogGap(clock.Interval{Start: (*segments)[1].Start, End: end}).Cause)
+	})
+}
+
 func TestContractAllowsBurstsButNotASustainedExcess(t *testing.T) {
 	countExcess := func(megabytesPerSecond float64, seconds int) (excessCount int) {
 		contract := rateContract{bytesPerSecond: 0.5e6}

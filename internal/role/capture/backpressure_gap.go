@@ -39,13 +39,16 @@ func (b *backlog) measureBitrate(accept func(*backlogSegment) bool) (mbps float6
 }
 
 // describeBacklogGap finds the cause of an interval that the writer has left to the importer. A camera above its contract
-// gets such a backlog although storage works.
+// gets such a backlog although storage works. Video from after the excess can lower the interval's mean bitrate below the limit.
 func (o *gapObserver) describeBacklogGap(interval clock.Interval) cluster.Gap {
 	mbps, _, _ := o.backlog.measureBitrate(func(entry *backlogSegment) bool {
 		return entry.state == stateOffered && interval.Overlaps(entry.Interval())
 	})
 	if mbps > contractRateFactor*o.assignment.getCamera().Spec.BitrateMbps {
 		return o.describeOverRate(mbps)
+	}
+	if excess := o.excess.Load(); excess != nil && interval.Start < excess.End {
+		return *excess
 	}
 	return cluster.Gap{
 		Cause:   cluster.CauseStorageUnavailable,
@@ -65,13 +68,14 @@ func (o *gapObserver) describeBackpressure() cluster.Gap {
 	})
 	declaredMbps := o.assignment.getCamera().Spec.BitrateMbps
 	measuredMbps, isOverRate := o.contract.getState()
-	switch {
+	switch excess := o.excess.Load(); {
 	case isOverRate || waitingMbps > contractRateFactor*declaredMbps:
+		gap := o.describeOverRate(max(measuredMbps, waitingMbps))
 		if last != nil {
-			o.excessUntil = last.End
+			o.excess.Store(&cluster.Gap{Cause: gap.Cause, Message: gap.Message, End: last.End})
 		}
-		return o.describeOverRate(max(measuredMbps, waitingMbps))
-	case first != nil && first.Start < o.excessUntil: // The losses hide the rate of what still waits.
+		return gap
+	case first != nil && excess != nil && first.Start < excess.End: // The losses hide the rate of what still waits.
 		return o.describeOverRate(measuredMbps)
 	case waitsForEncoder:
 		return o.describeSlowNode()

@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"sync/atomic"
+
 	"github.com/faircam/faircam/internal/base/clock"
 	"github.com/faircam/faircam/internal/cluster"
 	"github.com/faircam/faircam/internal/role/capture/rtsp"
@@ -19,10 +21,10 @@ type gapObserver struct {
 	gaps gapTracker
 	// timelyAt is the latest time at which the camera had been silent for comparisonDelay, and the node as timely as its peers.
 	timelyAt atomicTime
-	// backpressureGap explains the latest backpressure. excessUntil is the end of the latest video that used the credit
-	// while the camera was over its rate. Both belong to the main stream's goroutine.
+	// backpressureGap explains the latest backpressure. It belongs to the main stream's goroutine.
 	backpressureGap cluster.Gap
-	excessUntil     clock.Time
+	// excess explains the latest backpressure of a camera over its rate, and ends with the video that used the credit then.
+	excess atomic.Pointer[cluster.Gap]
 }
 
 // start begins the first gap, which lasts until the pipeline's first keyframe.
